@@ -154,7 +154,7 @@ def test_demoted_user_cannot_commit(cluster, sql):
         with cluster.connect("deputy") as deputy:
             deputy.execute(f"BEGIN; {sql}")
             admin.execute(f"ALTER USER deputy ROLE {'reader' if 'CREATE' in sql else 'writer'}")
-            with raises_sqlstate("40001", "administrator" if "CREATE" not in sql else "writer"):
+            with raises_sqlstate("40001", "administrator" if "CREATE" not in sql else "lacks CREATE"):
                 deputy.execute("COMMIT")
 
 

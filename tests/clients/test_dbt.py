@@ -10,6 +10,7 @@ from pathlib import Path
 from harness.programs import require_program
 
 SOURCE_SQL = """
+CREATE ROLE finance;
 CREATE TABLE customers AS SELECT n AS customer_id, 'retail' AS segment FROM generate_series(1, 3) n;
 CREATE TABLE parcels (parcel_id int, route_id int, price numeric(8,2), created_at timestamptz);
 INSERT INTO parcels VALUES (1, 1, 1.50, '2026-01-01'), (2, 2, 2.25, '2026-01-02');
@@ -22,6 +23,10 @@ EXPECTED_ROWS = {
     "SELECT route_id, revenue::text FROM route_revenue ORDER BY 1": [(1, "13.50"), (2, "2.25")],
     "SELECT count(*) FROM staged_parcels": [(4,)],
     "TABLE daily_overview": [(4, 2, 3)],
+    "SELECT object_name FROM system.grants WHERE grantee = 'finance' ORDER BY 1": [
+        ("daily_overview",),
+        ("route_revenue",),
+    ],
     "SELECT sum(sla_hours) FROM service_levels": [(264,)],
     "SELECT parcel_count FROM daily_append ORDER BY day": [(1,), (1,), (1,)],
     "SELECT parcel_count FROM daily_delete_insert ORDER BY day": [(1,), (2,), (1,)],

@@ -347,6 +347,36 @@ def test_only_a_writable_location_is_written(table, data):
 
 
 @LOCAL_ONLY
+def test_writes_respect_privileges(data, tmp_path):
+    with Cluster(build_config(data, worker_count=1, admin_password="password"), tmp_path) as other:
+        other.execute("""CREATE USER ada PASSWORD 'password' ROLE writer;
+            CREATE USER eve PASSWORD 'password'; CREATE TABLE secret AS SELECT 1 AS id;
+            REVOKE ALL ON secret FROM PUBLIC; GRANT SELECT ON secret TO ada""")
+        with (
+            other.connect("ada", password="password") as ada,
+            other.connect("eve", password="password") as eve,
+        ):
+            table = Table(data, ada)
+            for sql in [
+                "CREATE TABLE @ WITH (@) AS TABLE secret",
+                "COPY secret TO 'partitioned' (FORMAT parquet, PARTITION_BY (id))",
+            ]:
+                with raises_sqlstate("42501", "restricted rows"):
+                    table.execute(sql)
+            table.execute("CREATE TABLE @ (id integer) WITH (@)")
+            table.execute("REVOKE ALL ON @ FROM PUBLIC")
+            table.execute("INSERT INTO @ TABLE secret")
+            other.execute(f"REVOKE WRITE ON LOCATION '{table.url}' FROM PUBLIC")
+            with raises_sqlstate("42501", "WRITE"):
+                table.execute("INSERT INTO @ VALUES (2)")
+            table.connection = eve
+            for sql in ["TABLE @", "INSERT INTO @ VALUES (3)"]:
+                with raises_sqlstate("42501"):
+                    table.execute(sql)
+    assert table.read_rows() == [(1,)]
+
+
+@LOCAL_ONLY
 def test_only_the_owner_of_every_table_at_a_location_writes_there(data, tmp_path):
     with Cluster(build_config(data, worker_count=1, admin_password="password"), tmp_path) as other:
         for user in ["ada", "bob"]:

@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from urllib.parse import parse_qs, unquote, unquote_plus, urlsplit
 
 import pyarrow as pa
@@ -163,6 +164,20 @@ def test_schemas_are_read_only(cluster):
             cluster.execute(sql)
     with raises_sqlstate("42P06"):
         cluster.execute("CREATE SCHEMA sales")
+
+
+def test_privileges_cover_a_table_and_its_files(cluster, orders):
+    cluster.execute("CREATE ROLE team IN ROLE pg_writer; CREATE USER ada IN ROLE team")
+    metadata_path = Path(orders.metadata_location.removeprefix("file://"))
+    metadata_path.with_name("version-hint.text").write_text(metadata_path.name)
+    statements = ["TABLE sales.orders", f"CREATE EXTERNAL TABLE files LOCATION '{orders.location()}'"]
+    with cluster.connect("ada") as ada:
+        cluster.execute("REVOKE ALL ON sales.orders FROM PUBLIC")
+        for sql in statements:
+            with raises_sqlstate("42501", "table orders"):
+                ada.execute(sql)
+        cluster.execute("GRANT SELECT ON ALL TABLES IN SCHEMA sales TO team")
+        ada.execute(";".join(statements))
 
 
 def test_table_must_be_in_a_permitted_location(cluster, catalog, tmp_path):

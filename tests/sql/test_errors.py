@@ -60,7 +60,7 @@ def fail_then_recover(cluster, sql):
         ("SELECT 1 / (value - 500) FROM numbers", "22012", "division by zero"),
         ("DELETE FROM numbers", "42501", "read-only"),
         (
-            "WITH RECURSIVE r AS (SELECT 1 AS n UNION ALL SELECT n + 1 FROM r) SELECT * FROM r",
+            "WITH RECURSIVE r AS (SELECT 1 AS n UNION ALL SELECT r.n + 1 FROM r, r s) SELECT * FROM r",
             "0A000",
             "recursive",
         ),

@@ -116,7 +116,7 @@ REFUSED_QUERIES = {
     "sum of text": ("SELECT sum(s) FROM a", "42883", "sum(text)"),
     "aggregate": ("SELECT bit_xor(k) FROM a", "0A000", "bit_xor"),
     "recursion": (
-        "WITH RECURSIVE r AS (SELECT 1 AS x UNION SELECT x FROM r) SELECT * FROM r",
+        "WITH RECURSIVE r AS (SELECT x FROM r UNION SELECT 1 AS x) SELECT * FROM r",
         "0A000",
         "RECURSIVE",
     ),

@@ -467,7 +467,6 @@ def test_parameters_get_the_types_of_their_columns(connection, source):
         ("CREATE TABLE t (id serial)", "serial"),
         ("CREATE TABLE t (name char(3))", "CHAR"),
         ("CREATE TABLE t (at timestamp(0))", "TIMESTAMP"),
-        ("CREATE SCHEMA s AUTHORIZATION ada", "AUTHORIZATION"),
         ("CREATE UNIQUE INDEX ON t (id)", "unique index"),
         ("INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING", "ON CONFLICT"),
         ("ALTER TABLE t ALTER COLUMN id TYPE text", "ALTER COLUMN"),

@@ -29,7 +29,7 @@ def test_common_term_of_or_stays_behind_its_guards(connection):
 def test_recursive_cte_does_not_read_an_outer_cte_of_its_name(connection):
     sql = """WITH q AS (SELECT 1 AS n) SELECT * FROM (
         WITH RECURSIVE q AS (SELECT 2 AS n UNION ALL SELECT n + 1 FROM q WHERE n < 4) SELECT * FROM q) s"""
-    assert fetch_outcome(connection, sql) == "0A000"
+    assert fetch_outcome(connection, sql) == [(2,), (3,), (4,)]
 
 
 @pytest.mark.parametrize(

@@ -146,14 +146,6 @@ def test_script_has_the_outcomes_of_postgres(connection, postgres, name):
         ("SET DateStyle = 'ISO, DMY'; CREATE VIEW refused AS SELECT '{03/04/2026}'::date[]", "MDY"),
         ("COMMIT AND CHAIN", "AND CHAIN"),
         ("ROLLBACK TRANSACTION AND CHAIN", "AND CHAIN"),
-        (
-            """WITH RECURSIVE types AS (
-                SELECT oid, typelem FROM pg_type WHERE oid = 1007
-                UNION ALL SELECT element.oid, element.typelem FROM pg_type element, types
-                WHERE element.oid = types.typelem
-            ) SELECT oid FROM types""",
-            "RECURSIVE",
-        ),
     ],
 )
 def test_absent_feature_is_refused(connection, sql, fragment):

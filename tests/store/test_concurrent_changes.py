@@ -132,7 +132,7 @@ def test_replacements_of_two_tables_of_a_view_do_not_conflict(cluster, connectio
 
     cluster.execute("""DROP TABLE IF EXISTS a, b, a_backup, b_backup CASCADE;
         CREATE TABLE a AS SELECT 1 AS n; CREATE TABLE b AS SELECT 2 AS n;
-        CREATE VIEW total AS SELECT a.n + b.n FROM a, b""")
+        CREATE VIEW total AS SELECT a.n + b.n FROM a, b; GRANT SELECT ON total TO PUBLIC""")
     connection.execute(f"BEGIN; {format_replacement('a', first_drops)}")
     cluster.execute(format_replacement("b", second_drops))
     connection.execute("COMMIT")

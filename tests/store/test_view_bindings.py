@@ -64,6 +64,8 @@ REORDERING = replace_table("10 AS net, 1 AS id")
         ("SELECT * FROM (SELECT *, net * 2 FROM t) p (a, b, c)", ADDITION),
         ("SELECT * FROM (t CROSS JOIN u) j (a, b, c, d)", ADDITION),
         ("SELECT * FROM t p (a, b)", REORDERING),
+        ("WITH RECURSIVE r (a, b) AS (TABLE t UNION TABLE r) SELECT a FROM r", REORDERING),
+        ("WITH RECURSIVE r AS (TABLE u UNION SELECT t.* FROM t, r) SELECT max(gross) FROM r", REORDERING),
         ("SELECT id FROM (TABLE t ORDER BY ALL LIMIT 1) p", REORDERING),
         (
             "SELECT count(*) FROM t CROSS JOIN u JOIN (SELECT 10 AS net) n USING (net)",
@@ -277,6 +279,20 @@ def test_new_table_does_not_take_the_place_of_an_absent_data_table(cluster, conn
             cluster.execute(sql)
     with raises_sqlstate("42P01"):
         connection.execute("TABLE private")
+
+
+def test_view_of_an_earlier_release_gets_its_bindings_while_its_owner_lacks_select(start_cluster, store):
+    source = Path(__file__).parent / "released_store_3760657"
+    for path in filter(Path.is_file, source.rglob("*")):
+        store.write_object(str(path.relative_to(source)), path.read_bytes())
+    with start_cluster(admin_password="admin-password", worker_count=1) as cluster:
+        cluster.execute("ALTER TABLE sales.sites OWNER TO admin; REVOKE ALL ON sales.sites FROM PUBLIC")
+        with raises_sqlstate("42501", "walter"):
+            cluster.execute("TABLE sales.latest")
+        cluster.execute("""CREATE OR REPLACE TABLE sales.sites AS SELECT city, code FROM sales.sites;
+            GRANT SELECT ON sales.sites TO walter""")
+        with raises_sqlstate("42703", "alias number"):
+            cluster.execute("TABLE sales.latest")
 
 
 def test_view_of_an_earlier_release_keeps_its_meaning(start_cluster, store):

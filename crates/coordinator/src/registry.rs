@@ -211,6 +211,17 @@ impl State {
                 statistics.wait_reason = self.scheduler.describe_execution_wait(info.query_id, now);
             }
             info.record.statistics = statistics;
+        } else if info
+            .record
+            .timeline
+            .spans
+            .last()
+            .is_some_and(|span| span.kind == SpanKind::Queueing && span.reason.is_none())
+            && info.record.statistics.wait_reason.is_none()
+        {
+            // Its session waits before it submits the query.
+            info.state = QueryState::Queued;
+            info.record.statistics.wait_reason = Some("a role has reached its max_running_queries".into());
         }
         if let Some(stages) = self.scheduler.list_stages(info.query_id) {
             Arc::make_mut(&mut info.record.timeline).set_stages(stages);
@@ -435,6 +446,17 @@ impl QueryHandle {
 
     pub fn begin_span(&self, kind: SpanKind) {
         self.cluster.begin_span(self.query_id, kind);
+    }
+
+    /// See [`QueryRecord::has_restricted_statistics`].
+    pub fn restrict_statistics(&self) {
+        self.cluster.shared.update_state(|state, _| {
+            state
+                .registry
+                .live
+                .entry(self.query_id)
+                .and_modify(|info| info.record.has_restricted_statistics = true);
+        });
     }
 
     /// Makes [`Cluster::run_query`] fail with `error`, unless the result is already being published.

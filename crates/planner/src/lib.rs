@@ -24,6 +24,7 @@ mod logical_types;
 mod merge;
 mod optimize;
 mod projection;
+mod recursion;
 mod relation;
 mod scalar;
 mod scale_separation;
@@ -52,6 +53,7 @@ use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_table::Table;
+pub use recursion::{Recursion, RecursionCount, has_recursion, prepare_recursions};
 pub use scalar::{
     SessionTimes, SqlDialect, build_call, check_view_subscripts, get_time_zone, infer_parameter_types,
     is_scalar_function, list_arguments, parse_array_keyword, resolve_calls, type_null_columns,

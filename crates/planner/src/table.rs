@@ -168,6 +168,12 @@ pub async fn reopen_tables(
     state: &Arc<SessionState>,
     plan: Arc<LogicalPlan>,
 ) -> plimsoll_protocol::Result<()> {
+    if crate::has_recursion(state) {
+        plimsoll_protocol::bail!(
+            SourceChanged,
+            "a file changed during a recursive query; run the query again"
+        );
+    }
     run_planning_task(state, move |_, runtime| {
         let mut tables = HashMap::new();
         let collect_table = |provider: &ParquetTable| {
@@ -243,7 +249,8 @@ pub fn visit_tables(plan: &LogicalPlan, mut visit: impl FnMut(&ParquetTable)) ->
     let visit_scan = |node: &LogicalPlan| {
         plimsoll_budget::check_budget();
         if let LogicalPlan::TableScan(scan) = node
-            && let Some(table) = source_as_provider(&scan.source)?.downcast_ref::<ParquetTable>()
+            && let Ok(provider) = source_as_provider(&scan.source)
+            && let Some(table) = provider.downcast_ref::<ParquetTable>()
         {
             visit(table);
         }

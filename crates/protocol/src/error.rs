@@ -39,6 +39,7 @@ define_error_kinds! {
     ConnectionFailure = "08006",
     ProtocolViolation = "08P01",
     Unsupported = "0A000",
+    InvalidGrant = "0LP01",
     CardinalityViolation = "21000",
     InvalidData = "22000",
     StringTooLong = "22001",

@@ -23,8 +23,10 @@ use plimsoll_pgformat::{Kind, Parameter, Type};
 use plimsoll_planner::{BindingRecorder, InsertionTarget, convert_error, convert_to_flow, normalize_name};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::{Catalog, Dependency, Role};
+use plimsoll_store::{Catalog, Dependency};
 
+use crate::access::Rights;
+use crate::audit::{AUDIT_TABLE, find_time_bounds};
 use crate::command::Statement;
 use crate::identity::CATALOG_REFRESH_TIMEOUT;
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, RelationName};
@@ -53,10 +55,14 @@ pub struct BoundQuery {
     pub whole_result_id: Option<QueryId>,
     /// The relations whose column metadata it needs.
     pub described_relations: Vec<RelationPattern>,
+    /// From [`find_time_bounds`].
+    pub audit_time_bounds: Vec<(String, bool)>,
     /// The relations that it names as values of `regclass`.
     pub required_relations: Vec<RelationName>,
     /// What the names of a stored view mean. Those of any other query are looked up in `search_path`.
     pub dependencies: Option<Vec<Dependency>>,
+    /// The rights with which a stored view reads. Any other query has those of the session.
+    pub view_owner: Option<Rights>,
     /// Set if it is the query of an `INSERT`.
     pub insertion_target: Option<InsertionTarget>,
     /// Set if it is the query of a user's view.
@@ -123,7 +129,7 @@ struct BindingContext {
     mode: BindingMode,
     parameters: Vec<Parameter>,
     user_name: String,
-    is_writer: bool,
+    role_name: String,
     settings: Settings,
     schemas: VisibleSchemas,
     backend_pid: i32,
@@ -159,12 +165,12 @@ impl Session {
         let catalog = self.get_cached_catalog();
         let context = BindingContext {
             schemas: self.list_visible_schemas(&catalog),
+            role_name: self.identity.get_role_name(&catalog).into(),
             catalog,
             dependencies,
             mode,
             parameters: parameters.to_vec(),
             user_name: self.identity.user_name.clone(),
-            is_writer: self.identity.role >= Role::Writer,
             settings: self.get_settings().clone(),
             backend_pid: self.backend_pid,
             database_name: self.database_name.clone(),
@@ -219,17 +225,20 @@ impl BindingContext {
         let (mut references, _) = resolve_table_references(&statement, true).map_err(convert_error)?;
         binder.id_relations.retain(|relation| !references.contains(relation));
         references.extend(binder.id_relations);
-        // A user's view can read column metadata too.
+        let mut reads_audit_log = references.iter().any(|reference| reference.table() == AUDIT_TABLE);
+        // A user's view can read column metadata and the audit log too.
         if !references.iter().all(pg_catalog::is_builtin_relation) {
-            described_relations = vec![RelationPattern::Any];
+            (described_relations, reads_audit_log) = (vec![RelationPattern::Any], false);
         }
         Ok(BoundQuery {
+            audit_time_bounds: if reads_audit_log { find_time_bounds(&statement) } else { Vec::new() },
             whole_result_id: find_whole_result(&statement, &references),
             statement,
             references,
             described_relations,
             required_relations,
             dependencies: self.dependencies.clone(),
+            view_owner: None,
             insertion_target: None,
             recorder: None,
             untyped_arrays: binder.untyped_arrays,
@@ -246,8 +255,9 @@ impl BindingContext {
         let Some((name, arguments)) = parse_plain_call(expr) else { return Ok(None) };
         let is_function = matches!(expr, Expr::Function(_));
         let value: &str = match (name.as_str(), arguments) {
-            ("current_user" | "session_user" | "current_role", []) => &self.user_name,
-            ("user", []) if is_function => &self.user_name,
+            ("session_user", []) => &self.user_name,
+            ("current_user" | "current_role", []) => &self.role_name,
+            ("user", []) if is_function => &self.role_name,
             ("current_catalog", []) => CATALOG_NAME,
             ("current_database", []) if is_function => CATALOG_NAME,
             ("current_schema", []) => match self.schemas.search_path.first() {
@@ -258,7 +268,6 @@ impl BindingContext {
                 return Ok(Some((name, Value::Number(self.backend_pid.to_string(), false))));
             }
             ("$connected_database", []) => &self.database_name,
-            ("$is_writer", []) => return Ok(Some((name, Value::Boolean(self.is_writer)))),
             ("version", []) if is_function => &format!("PostgreSQL {SERVER_VERSION}"),
             ("current_setting", _) if is_function => match get_string_argument(arguments) {
                 Some(setting) => self.settings.get_entry(setting)?.1,

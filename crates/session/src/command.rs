@@ -5,10 +5,11 @@ use std::sync::Arc;
 use plimsoll_pgformat::RowFormat;
 use plimsoll_pgformat::input::InputFormat;
 use plimsoll_planner::ChangeClauses;
-use plimsoll_protocol::execution::{QueryId, UserPriority};
-use plimsoll_store::{Role, TEMPORARY_SCHEMA};
+use plimsoll_protocol::execution::QueryId;
+use plimsoll_store::{Privileges, TEMPORARY_SCHEMA};
 
 use crate::ParameterizedColumns;
+use crate::access::{AccessCommand, RoleCommand, RoleName};
 use crate::namespace::RelationName;
 use crate::parser::table_properties::TableProperties;
 use crate::uploads::{BufferedTable, LiteralRows};
@@ -136,7 +137,9 @@ pub enum Command {
     Alter(AlterRelation),
     Drop(DropRelations),
     CreateSchema {
-        name: String,
+        /// `None` is the name of `owner`.
+        name: Option<String>,
+        owner: RoleName,
         if_not_exists: bool,
     },
     DropSchemas {
@@ -144,7 +147,8 @@ pub enum Command {
         if_exists: bool,
         cascade: bool,
     },
-    User(UserCommand),
+    Role(RoleCommand),
+    Access(AccessCommand),
     CancelQuery(QueryId),
     /// A value of `None` is the default.
     Set {
@@ -267,6 +271,12 @@ pub struct Insertion {
     pub returning: Option<Box<Query>>,
 }
 
+impl Insertion {
+    pub fn get_privileges(&self) -> Privileges {
+        if self.returning.is_some() { Privileges::INSERT | Privileges::SELECT } else { Privileges::INSERT }
+    }
+}
+
 /// An `UPDATE`, a `DELETE` or a `MERGE`.
 #[derive(Clone, Debug)]
 pub struct RowChange {
@@ -284,21 +294,6 @@ pub struct DropRelations {
     pub is_view: bool,
     pub if_exists: bool,
     pub cascade: bool,
-}
-
-#[derive(Clone, Debug)]
-pub enum UserCommand {
-    Set {
-        name: String,
-        is_new: bool,
-        password: Option<String>,
-        role: Option<Role>,
-        priority: Option<UserPriority>,
-    },
-    Drop {
-        name: String,
-        if_exists: bool,
-    },
 }
 
 #[derive(Clone, Debug)]

@@ -2,16 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use datafusion::logical_expr::LogicalPlan;
 use parking_lot::Mutex;
 use plimsoll_planner::{BindingRecorder, has_declared_scale, has_unstorable_scale, run_planning_task};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{
-    Catalog, Change, Column, Definition, Dependency, Relation, RelationId, RelationKey, Role, SchemaId,
-    SpanKind,
+    AclKey, Catalog, Change, Column, Definition, Dependency, Privileges, Relation, RelationId, RelationKey,
+    SchemaId, SpanKind,
 };
 
+use crate::access::{Object, plan_acl_removals};
 use crate::binding::BindingMode;
 use crate::command::{ColumnDeclaration, Command, DropRelations, NewRelation, Query};
 use crate::managed_table::{
@@ -60,15 +62,47 @@ fn build_file_removal(relation: &Relation) -> Option<Change> {
         .then_some(Change::RemoveAllFiles { relation_id: relation.id })
 }
 
+pub fn get_relation<'a>(catalog: &'a Catalog, key: &RelationKey) -> Result<&'a Relation> {
+    let relation = catalog.get_relation(key).map(|relation| &**relation);
+    relation.ok_or_else(|| error!(UndefinedTable, "relation \"{}\" does not exist", key.name))
+}
+
 pub fn get_owned_relation<'a>(
     catalog: &'a Catalog,
     identity: &Identity,
     key: &RelationKey,
 ) -> Result<&'a Relation> {
-    let relation = catalog
-        .get_relation(key)
-        .ok_or_else(|| error!(UndefinedTable, "relation \"{}\" does not exist", key.name))?;
-    identity.require_owner(catalog, &relation.owner, &key.name).map(|()| &**relation)
+    let relation = get_relation(catalog, key)?;
+    identity
+        .get_rights(catalog)
+        .require_ownership(&Object::from_relation(&key.name, relation))
+        .map(|()| relation)
+}
+
+pub fn get_permitted_relation<'a>(
+    catalog: &'a Catalog,
+    identity: &Identity,
+    key: &RelationKey,
+    privileges: Privileges,
+) -> Result<&'a Relation> {
+    let relation = get_relation(catalog, key)?;
+    let object = Object::from_relation(&key.name, relation);
+    identity.get_rights(catalog).require_privileges(catalog, &object, privileges).map(|()| relation)
+}
+
+/// The owner of a schema may drop whatever is in it, and a session its temporary relations.
+fn get_droppable_relation<'a>(
+    catalog: &'a Catalog,
+    identity: &Identity,
+    key: &RelationKey,
+) -> Result<&'a Relation> {
+    let schema = catalog.schemas.values().find(|schema| schema.id == key.schema_id);
+    match key.schema_id == SchemaId::TEMPORARY
+        || schema.is_some_and(|schema| identity.get_rights(catalog).has_role(&schema.owner))
+    {
+        true => get_relation(catalog, key),
+        false => get_owned_relation(catalog, identity, key),
+    }
 }
 
 pub fn check_kind(name: &str, relation: &Relation, is_view_expected: bool) -> Result<()> {
@@ -86,10 +120,11 @@ fn check_replacement(
     target: &NewRelation,
     is_new_view: bool,
 ) -> Result<bool> {
+    if key.schema_id != SchemaId::TEMPORARY && catalog.get_schema_name(key.schema_id).is_none() {
+        bail!(UndefinedSchema, "the schema of \"{}\" was dropped", key.name);
+    }
+    identity.get_rights(catalog).require_creation(catalog, key.schema_id)?;
     match catalog.get_relation(key) {
-        None if key.schema_id != SchemaId::TEMPORARY && catalog.get_schema_name(key.schema_id).is_none() => {
-            bail!(UndefinedSchema, "the schema of \"{}\" was dropped", key.name)
-        }
         None => Ok(true),
         Some(_) if target.if_not_exists => Ok(false),
         Some(existing) if target.or_replace => {
@@ -107,13 +142,14 @@ pub fn plan_removals(
     keys: BTreeSet<RelationKey>,
     cascade: bool,
 ) -> Result<Vec<Change>> {
-    keys.iter().try_for_each(|key| get_owned_relation(catalog, identity, key).map(drop))?;
+    keys.iter().try_for_each(|key| get_droppable_relation(catalog, identity, key).map(drop))?;
     let mut changes = Vec::new();
     for key in find_dependents(catalog, keys.clone()) {
         if !cascade && !keys.contains(&key) {
             bail!(DependentObjects, "view \"{}\" depends on what is being dropped; use CASCADE", key.name);
         }
-        let relation = get_owned_relation(catalog, identity, &key)?;
+        let relation = get_droppable_relation(catalog, identity, &key)?;
+        changes.extend(plan_acl_removals(catalog, |key| *key == AclKey::Relation(relation.id)));
         changes.push(Change::SetRelation { key, relation: None });
         changes.extend(build_file_removal(relation));
     }
@@ -122,7 +158,6 @@ pub fn plan_removals(
 
 impl Execution<'_> {
     pub async fn run_writing_command(&self, command: &Command) -> Result<Response> {
-        self.session.identity.require_role(Role::Writer, "this statement")?;
         if let Some(tag) = Box::pin(self.run_lake_command(command)).await? {
             return Ok(Response::Done(tag));
         }
@@ -134,9 +169,16 @@ impl Execution<'_> {
             Command::CreateExternalTable { target, location, columns, has_column_list, untyped_names } => {
                 if self.check_new_name(target, false).await? {
                     let location = self.session.resolve_table_location(location).await?;
+                    let rights = self.resolver.authorize_external_table(&location).await?;
                     let schema = self
                         .resolver
-                        .open_external_table(&location, columns, Some(*has_column_list), Default::default())
+                        .open_external_table(
+                            &location,
+                            columns,
+                            Some(*has_column_list),
+                            Default::default(),
+                            rights,
+                        )
                         .await?
                         .schema();
                     for name in untyped_names.iter().filter(|_| !has_column_list) {
@@ -174,29 +216,27 @@ impl Execution<'_> {
                 let tag = if command.is_view { "ALTER VIEW" } else { "ALTER TABLE" };
                 self.alter_relation(command).await.map(|()| tag.into())
             }
-            Command::CreateSchema { name, if_not_exists } => {
-                self.create_schema(name, *if_not_exists).await.map(|()| "CREATE SCHEMA".into())
-            }
+            Command::CreateSchema { name, owner, if_not_exists } => self
+                .create_schema(name.as_deref(), owner, *if_not_exists)
+                .await
+                .map(|()| "CREATE SCHEMA".into()),
             Command::DropSchemas { names, if_exists, cascade } => {
                 self.drop_schemas(names, *if_exists, *cascade).await.map(|()| "DROP SCHEMA".into())
             }
+            Command::Access(command) => self.change_access(command).await.map(String::from),
             Command::Drop(command) => self.drop_relations(command).await,
             _ => bail!(Internal, "the statement writes nothing"),
         };
         tag.map(Response::Done)
     }
 
-    /// Like [`Session::change_catalog`](crate::Session::change_catalog), for a user who must be a writer.
+    /// Like [`Session::change_catalog`](crate::Session::change_catalog), and records that in the timeline.
     pub async fn change_catalog(
         &self,
         plan_changes: impl Fn(&Catalog, &Identity) -> Result<Vec<Change>> + Send + Sync + 'static,
     ) -> Result<()> {
         self.handle.begin_span(SpanKind::Publication);
-        let plan_as_writer = move |catalog: &Catalog, identity: &Identity| {
-            identity.require_role(Role::Writer, "this statement")?;
-            plan_changes(catalog, identity)
-        };
-        self.session.change_catalog(plan_as_writer).await.map(drop)
+        self.session.change_catalog(plan_changes).await.map(drop)
     }
 
     async fn create_view(&self, target: &NewRelation, query: &Query) -> Result<String> {
@@ -393,7 +433,8 @@ impl Execution<'_> {
         let outcome = Arc::new(Mutex::new(false));
         // In a transaction, the client has the row count before the commit plans the changes again.
         let is_row_count_final = self.session.transaction.is_some() && written.is_some();
-        let latest_outcome = outcome.clone();
+        let (latest_outcome, is_restricted) =
+            (outcome.clone(), self.resolver.has_read_restricted.load(Relaxed));
         let plan_changes = move |catalog: &Catalog, identity: &Identity| {
             let name = &key.name;
             let dependents = find_dependents(catalog, BTreeSet::from([key.clone()]));
@@ -432,17 +473,26 @@ impl Execution<'_> {
             let mut changes = Vec::new();
             if is_added {
                 let replaced = catalog.get_relation(&key);
+                let replaced_object = replaced.map(|replaced| Object::from_relation(name, replaced));
+                let creator = catalog.find_owner(identity.get_role_name(catalog));
                 let relation = Relation {
                     id,
-                    owner: catalog.find_owner(&identity.user_name),
+                    owner: replaced.map_or(creator, |replaced| replaced.owner.clone()),
                     definition: definition.clone(),
                     comments: Default::default(),
                     original_id: replaced.map(|replaced| replaced.get_original_id()),
                 };
+                let object = Object::from_relation(name, &relation);
                 if replaced.is_some() {
                     changes.extend(view_upgrades.plan_changes(catalog, &key)?);
                 }
                 changes.push(Change::SetRelation { key: key.clone(), relation: Some(relation.into()) });
+                changes.extend(object.plan_new_relation(
+                    catalog,
+                    key.schema_id,
+                    replaced_object.as_ref(),
+                    is_restricted,
+                ));
                 changes.extend(replaced.and_then(|replaced| build_file_removal(replaced)));
                 changes.extend(
                     written

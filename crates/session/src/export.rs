@@ -3,9 +3,11 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
+use futures::stream::BoxStream;
 use plimsoll_expr::NumericExtent;
 use plimsoll_expr::SqlType;
 use plimsoll_page::Batch;
@@ -78,6 +80,7 @@ impl Execution<'_> {
         };
         let query = self.bind_query(query).await?;
         let mut rows = if let Some(query_id) = query.whole_result_id {
+            self.resolver.record_private_read();
             let manifest = self.session.read_manifest(query_id).await?;
             let schema = make_names_unique(&manifest.schema);
             let schema = if format.is_none() { type_null_fields(&schema) } else { schema };
@@ -101,6 +104,7 @@ impl Execution<'_> {
         let reservation = service.memory.reserve_file_writer(footer_bytes).await?;
         // A link or a table may have appeared while the query ran.
         let url = self.session.resolve_export(location).await?;
+        self.restrict_export(&url).await?;
         let mut upload = FileUpload::start(&service.store, &url).await?;
         let _staging_intent =
             service.store.record_staging_file(self.handle.get_id(), upload.get_staging_url()).await;
@@ -116,7 +120,9 @@ impl Execution<'_> {
                     )
                     .await
                 }
-                None => write_parquet(&mut upload, rows, reservation).await,
+                None => {
+                    write_parquet(&mut upload, rows.schema.clone(), rows.into_batches(), reservation).await
+                }
             }
         };
         let row_count = writing.await?;
@@ -193,7 +199,8 @@ impl Write for PieceSender {
 /// Returns the row count. `reservation` grows if the encoder needs more.
 pub async fn write_parquet(
     upload: &mut FileUpload,
-    rows: RowStream,
+    schema: SchemaRef,
+    batches: BoxStream<'_, Result<RecordBatch>>,
     reservation: FileWriterMemory,
 ) -> Result<u64> {
     let (sender, mut pieces) = mpsc::channel(1);
@@ -203,18 +210,19 @@ pub async fn write_parquet(
         }
         Ok(())
     };
-    let encoding = encode_parquet(PieceSender { piece: Vec::new(), sender }, rows, reservation);
+    let encoding = encode_parquet(PieceSender { piece: Vec::new(), sender }, schema, batches, reservation);
     tokio::try_join!(encoding, uploading).map(|((row_count, _reservation), ())| row_count)
 }
 
 /// Returns the row count and `reservation`, which also covers the upload.
 async fn encode_parquet(
     sink: PieceSender,
-    rows: RowStream,
+    schema: SchemaRef,
+    mut batches: BoxStream<'_, Result<RecordBatch>>,
     mut reservation: FileWriterMemory,
 ) -> Result<(u64, FileWriterMemory)> {
-    let mut encoder = ParquetEncoder::new(sink, rows.schema.clone()).map_err(build_error)?;
-    let (mut batches, mut row_count) = (rows.into_batches(), 0);
+    let mut encoder = ParquetEncoder::new(sink, schema).map_err(build_error)?;
+    let mut row_count = 0;
     while let Some(batch) = batches.try_next().await? {
         let batch = Batch::new(batch.columns().to_vec(), batch.num_rows());
         row_count += batch.row_count as u64;

@@ -162,6 +162,14 @@ impl IcebergSchemas {
         names.iter().flatten().filter(|name| !store_catalog.schemas.contains_key(*name)).cloned().collect()
     }
 
+    pub async fn find_table_url(&self, schema_name: &str, name: &str) -> Result<String> {
+        self.catalog
+            .as_ref()
+            .expect("the catalog has listed the table")
+            .find_table_url(schema_name, name)
+            .await
+    }
+
     /// Returns `None` if the namespace does not exist.
     pub async fn list_table_names(&self, schema_name: &str) -> Result<Option<Vec<String>>> {
         self.ask_catalog(schema_name, self.request_table_names(schema_name)).await

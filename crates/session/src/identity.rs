@@ -1,23 +1,19 @@
-//! Users, and their roles, passwords and priorities.
+//! Users, and their passwords.
 //!
 //! Users are in the catalog, so all coordinators share them. The user `admin` comes from each coordinator's
 //! configuration. Without it, the coordinator listens only on loopback and trusts every client.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use aws_lc_rs::{constant_time, hmac};
 use pgwire::api::auth::sasl::scram::gen_salted_password;
+use plimsoll_coordinator::QueryInfo;
 use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::{
-    BOOTSTRAP_USER, Catalog, Change, Owner, QueryRecord, Relation, Role, RoleId, SYSTEM_OWNER, Schema,
-    StoreAccess, User,
-};
+use plimsoll_store::{BOOTSTRAP_USER, Catalog, QueryRecord, Role, RoleId, SYSTEM_OWNER, StoreAccess, User};
 
-use crate::command::UserCommand;
-use crate::{Service, Session};
+use crate::{Service, Session, Settings};
 
 pub const SCRAM_ITERATION_COUNT: usize = 4096;
 const MIN_PASSWORD_BYTES: usize = 8;
@@ -35,6 +31,8 @@ pub struct Identity {
     pub(crate) created_at: u64,
     /// Changes with the password, which ends the sessions that used the old one.
     salt: Vec<u8>,
+    /// That of `SET ROLE`.
+    pub(crate) assumed_role: Option<String>,
 }
 
 impl Identity {
@@ -45,12 +43,19 @@ impl Identity {
             role: user.role,
             created_at: user.created_at,
             salt: user.salt.clone(),
+            assumed_role: None,
         }
     }
 
     /// Returns the identity of the coordinator's own queries. No user of that name can see or cancel them.
     pub(crate) fn build_system_identity() -> Self {
-        Self { user_name: SYSTEM_OWNER.into(), role: Role::Administrator, created_at: 0, salt: Vec::new() }
+        Self {
+            user_name: SYSTEM_OWNER.into(),
+            role: Role::Administrator,
+            created_at: 0,
+            salt: Vec::new(),
+            assumed_role: None,
+        }
     }
 
     /// For an entry of the catalog, whose owner is never an earlier user of the same name.
@@ -58,15 +63,16 @@ impl Identity {
         self.role == Role::Administrator || self.user_name == owner
     }
 
-    pub(crate) fn require_owner(&self, catalog: &Catalog, owner: &Owner, object_name: &str) -> Result<()> {
-        if !self.may_access(catalog.get_owner_name(owner)) {
-            bail!(PermissionDenied, "must be owner of \"{object_name}\", or an administrator");
-        }
-        Ok(())
-    }
-
     pub fn may_access_session(&self, owner: &Self) -> bool {
         self.may_access_record(&owner.user_name, Some(owner.created_at), 0)
+    }
+
+    /// Returns the part of `query` that the user may see, if any.
+    pub(crate) fn filter_query(&self, mut query: QueryInfo) -> Option<QueryInfo> {
+        if self.role != Role::Administrator {
+            query.record.remove_restricted_statistics();
+        }
+        self.may_access_query(&query.record).then_some(query)
     }
 
     pub(crate) fn may_access_query(&self, record: &QueryRecord) -> bool {
@@ -85,15 +91,14 @@ impl Identity {
         self.role == Role::Administrator || self.user_name == owner && is_same_user
     }
 
-    pub(crate) fn require_role(&self, role: Role, action: &str) -> Result<()> {
-        if self.role < role {
-            let (user_name, role_name) = (&self.user_name, role.get_name());
-            bail!(
-                PermissionDenied,
-                "permission denied: {action} needs the role {role_name}, which \"{user_name}\" lacks"
-            );
+    pub(crate) fn check_role_setting(&self, catalog: &Catalog, settings: &Settings) -> Result<()> {
+        match settings.get_role().filter(|name| !self.may_assume_role(catalog, name)) {
+            Some(name) if catalog.users.contains_key(name) || name == BOOTSTRAP_USER => {
+                bail!(PermissionDenied, "permission denied to set role \"{name}\"")
+            }
+            Some(name) => bail!(InvalidArgument, "role \"{name}\" does not exist"),
+            None => Ok(()),
         }
-        Ok(())
     }
 }
 
@@ -148,7 +153,7 @@ impl Credentials {
     }
 }
 
-fn build_user(password: &str, role: Role) -> Result<User> {
+pub(crate) fn build_user(password: &str, role: Role) -> Result<User> {
     if password.len() < MIN_PASSWORD_BYTES {
         bail!(InvalidArgument, "a password must have at least {MIN_PASSWORD_BYTES} bytes");
     }
@@ -161,7 +166,7 @@ fn build_user(password: &str, role: Role) -> Result<User> {
 }
 
 /// Returns an entry that no password matches.
-fn build_locked_user() -> User {
+pub(crate) fn build_locked_user() -> User {
     User {
         id: RoleId::generate(),
         role: Role::Reader,
@@ -169,18 +174,20 @@ fn build_locked_user() -> User {
         salted_password: rand::random::<[u8; 32]>().to_vec(),
         priority: UserPriority::default(),
         created_at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
+        is_login_disabled: false,
+        is_inheritance_disabled: false,
+        groups: Default::default(),
+        settings: Default::default(),
     }
 }
 
 impl Service {
     /// Returns the identity of a client that gives only a name, if this coordinator needs no passwords.
     pub fn find_trusted_identity(&self, user_name: &str) -> Option<Identity> {
-        let identity = Identity {
-            user_name: user_name.into(),
-            role: Role::Administrator,
-            created_at: 0,
-            salt: Vec::new(),
-        };
+        let catalog = self.store.get_cached_catalog();
+        let role =
+            catalog.users.get(user_name).map_or(Role::Administrator, |user| self.get_effective_level(user));
+        let identity = Identity { user_name: user_name.into(), role, ..Identity::build_system_identity() };
         self.credentials.is_none().then_some(identity)
     }
 
@@ -203,13 +210,13 @@ impl Service {
     /// Authenticates a client that sends its password, as those of HTTP and Flight SQL do.
     pub async fn authenticate(&self, user_name: &str, password: &str) -> Result<Identity> {
         if let Some(identity) = self.find_trusted_identity(user_name) {
-            return Ok(identity);
+            return self.refresh_identity(&identity);
         }
         let entry = self.get_login_entry(user_name).await;
         let user = &entry.user;
         let salted_password = gen_salted_password(password, &user.salt, SCRAM_ITERATION_COUNT);
         match constant_time::verify_slices_are_equal(&salted_password, &user.salted_password) {
-            Ok(()) => Ok(Identity::new(user_name, user)),
+            Ok(()) => self.refresh_identity(&Identity::new(user_name, user)),
             Err(_) => Err(entry.report_failed_login(user_name)),
         }
     }
@@ -217,9 +224,15 @@ impl Service {
     /// Returns `identity` with its current role. It fails if the user was dropped or has a new password.
     pub fn refresh_identity(&self, identity: &Identity) -> Result<Identity> {
         let user_name = &identity.user_name;
-        let user = self.find_user(user_name).filter(|user| user.salt == identity.salt);
+        let user = self.find_user(user_name);
+        if user.as_ref().is_some_and(|user| user.is_login_disabled) {
+            bail!(InvalidAuthorization, "role \"{user_name}\" is not permitted to log in");
+        }
+        let user = user.filter(|user| user.salt == identity.salt);
         let current =
             self.find_trusted_identity(user_name).or(user.map(|user| Identity::new(user_name, &user)));
+        let current =
+            current.map(|current| Identity { assumed_role: identity.assumed_role.clone(), ..current });
         current.ok_or_else(|| {
             error!(InvalidAuthorization, "user \"{user_name}\" was dropped or has a new password")
         })
@@ -239,8 +252,14 @@ impl Service {
         Some((Identity::new(user_name, &user), hash.clone()))
     }
 
-    pub fn get_user_priority(&self, user_name: &str) -> UserPriority {
-        self.find_user(user_name).map(|user| user.priority).unwrap_or_default()
+    /// Fails if the settings with which a client starts a session name a role that it may not assume.
+    pub fn check_role_setting(&self, identity: &Identity, settings: &Settings) -> Result<()> {
+        identity.check_role_setting(&self.store.get_cached_catalog(), settings)
+    }
+
+    /// Without passwords, privileges bind only the roles that have nothing but their grants.
+    pub(crate) fn get_effective_level(&self, user: &User) -> Role {
+        if self.credentials.is_none() && user.role != Role::None { Role::Administrator } else { user.role }
     }
 
     fn find_user(&self, user_name: &str) -> Option<User> {
@@ -268,107 +287,5 @@ impl Session {
             self.service.store.read_catalog().await?;
         }
         self.service.refresh_identity(&self.identity)
-    }
-
-    /// Returns the command tag.
-    pub(crate) async fn change_user(&mut self, command: &UserCommand) -> Result<&'static str> {
-        let (UserCommand::Set { name, .. } | UserCommand::Drop { name, .. }) = command;
-        let is_own_password =
-            matches!(command, UserCommand::Set { is_new: false, role: None, priority: None, .. })
-                && *name == self.identity.user_name;
-        let required_role = if is_own_password { Role::Reader } else { Role::Administrator };
-        self.identity.require_role(required_role, "changing users")?;
-        if name == BOOTSTRAP_USER {
-            bail!(PermissionDenied, "user \"{name}\" is defined by --admin-password-file");
-        }
-        // The salt is random, and a commit must arrive at the same change again.
-        let new_login = match command {
-            UserCommand::Set { password: Some(password), .. } => Some(build_user(password, Role::Reader)),
-            _ => None,
-        };
-        let implicit_user = self.service.credentials.is_none().then(build_locked_user);
-        let (name, owned_command) = (name.clone(), command.clone());
-        let plan_changes = move |catalog: &Catalog, identity: &Identity| {
-            identity.require_role(required_role, "changing users")?;
-            let existing = catalog.users.get(&name);
-            let user = apply_user_command(
-                &owned_command,
-                &name,
-                existing,
-                implicit_user.as_ref(),
-                new_login.clone(),
-            )?;
-            let is_changed = user.as_ref() != existing;
-            // Without passwords, anyone could have created relations under this name.
-            let is_new_login = existing.is_none() && implicit_user.is_none();
-            let mut changes = match is_changed && (user.is_none() || is_new_login) {
-                true => reassign_objects(catalog, &name),
-                false => Vec::new(),
-            };
-            changes.extend(is_changed.then(|| Change::SetUser { name: name.clone(), user }));
-            Ok(changes)
-        };
-        self.identity = self.change_catalog(plan_changes).await?;
-        let tag = match command {
-            UserCommand::Set { is_new: true, .. } => "CREATE ROLE",
-            UserCommand::Set { .. } => "ALTER ROLE",
-            UserCommand::Drop { .. } => "DROP ROLE",
-        };
-        let (UserCommand::Set { name, .. } | UserCommand::Drop { name, .. }) = command;
-        let role = if let UserCommand::Set { role, .. } = command { role.map(Role::get_name) } else { None };
-        tracing::info!(user_name = ?self.identity.user_name, changed_user = ?name, role, "ran {tag}");
-        Ok(tag)
-    }
-}
-
-/// Gives the relations and schemas of `owner` to `admin`, so that a later user of the same name does not own them.
-fn reassign_objects(catalog: &Catalog, owner: &str) -> Vec<Change> {
-    let owned =
-        catalog.list_relations().filter(|(_, relation)| catalog.get_owner_name(&relation.owner) == owner);
-    let changes = owned.map(|(key, relation)| Change::SetRelation {
-        key,
-        relation: Some(Arc::new(Relation {
-            owner: Owner::Unlisted(BOOTSTRAP_USER.into()),
-            ..Relation::clone(relation)
-        })),
-    });
-    let schemas = catalog.schemas.iter().filter(|(_, schema)| catalog.get_owner_name(&schema.owner) == owner);
-    let schema_changes = schemas.map(|(name, schema)| Change::SetSchema {
-        name: name.clone(),
-        schema: Some(Schema { owner: Owner::Unlisted(BOOTSTRAP_USER.into()), ..schema.clone() }),
-    });
-    changes.chain(schema_changes).collect()
-}
-
-/// `new_login` has the salted form of the command's password. Where every name is trusted, one that is not in the
-/// catalog can be given a priority, and its entry then starts as `implicit_user`.
-fn apply_user_command(
-    command: &UserCommand,
-    name: &str,
-    existing: Option<&User>,
-    implicit_user: Option<&User>,
-    new_login: Option<Result<User>>,
-) -> Result<Option<User>> {
-    let sets_priority = matches!(command, UserCommand::Set { priority: Some(_), .. });
-    match (command, existing.or(implicit_user.filter(|_| sets_priority))) {
-        (UserCommand::Set { is_new: true, .. }, _) if existing.is_some() => {
-            bail!(DuplicateObject, "user \"{name}\" already exists")
-        }
-        (UserCommand::Set { is_new: false, .. } | UserCommand::Drop { if_exists: false, .. }, None) => {
-            bail!(UndefinedObject, "user \"{name}\" does not exist")
-        }
-        (UserCommand::Drop { .. }, _) => Ok(None),
-        (UserCommand::Set { role, priority, .. }, previous) => {
-            let role = role.or(previous.map(|user| user.role)).unwrap_or(Role::Reader);
-            let priority = priority.or(previous.map(|user| user.priority)).unwrap_or_default();
-            match (new_login, previous) {
-                (Some(login), Some(user)) => {
-                    Ok(Some(User { id: user.id, role, priority, created_at: user.created_at, ..login? }))
-                }
-                (Some(login), None) => Ok(Some(User { role, priority, ..login? })),
-                (None, Some(user)) => Ok(Some(User { role, priority, ..user.clone() })),
-                (None, None) => bail!(InvalidArgument, "CREATE USER needs a PASSWORD"),
-            }
-        }
     }
 }

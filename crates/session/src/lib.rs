@@ -2,7 +2,9 @@
 //!
 //! One [`Service`] is shared by all clients of a coordinator, and each client has a [`Session`].
 
+mod access;
 mod alteration;
+mod audit;
 mod binding;
 mod cached_segments;
 mod command;
@@ -32,10 +34,12 @@ mod parser;
 mod pg_catalog;
 mod plans;
 mod query;
+mod recursion;
 mod relations;
 mod repeatable_read;
 mod resolver;
 mod result_reads;
+mod role_limits;
 mod row_changes;
 mod rows;
 mod saved_result;
@@ -68,6 +72,8 @@ use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{CatalogTransaction, SchemaId};
 use tokio::sync::mpsc;
 
+pub use self::audit::Client;
+use self::audit::SessionAudit;
 pub use self::command::{Command, ConnectionCommand, Statement};
 use self::command::{Insertion, TransactionCommand};
 pub use self::delivery::Delivery;
@@ -117,6 +123,9 @@ pub struct Session {
     /// Pays for what the client can hold indefinitely.
     pub account: Account,
     id: u64,
+    /// `None` for the coordinator's own sessions.
+    pub client: Option<Client>,
+    audit: SessionAudit,
     /// What `pg_backend_pid()` returns.
     pub backend_pid: i32,
     /// The name under which the client has connected to the one database.
@@ -159,6 +168,8 @@ impl Session {
             service,
             identity,
             id: rand::random(),
+            client: None,
+            audit: SessionAudit::default(),
             backend_pid: 0,
             database_name: CATALOG_NAME.into(),
             omits_saved_rows: false,
@@ -181,7 +192,8 @@ impl Session {
     /// Fails if the user was dropped or has a new password.
     pub fn refresh_identity(&mut self) -> Result<&Identity> {
         self.identity = self.service.refresh_identity(&self.identity)?;
-        self.settings.current.user_priority = self.service.get_user_priority(&self.identity.user_name);
+        self.service.refresh_limits(&self.identity.user_name, &mut self.settings.current);
+        self.identity.assumed_role = self.get_settings().get_role().map(String::from);
         Ok(&self.identity)
     }
 
@@ -191,6 +203,16 @@ impl Session {
 
     /// Returns the columns of the statement's [`Response::Rows`], without running it.
     pub async fn describe(
+        &self,
+        statement: &Statement,
+        parameters: &[Parameter],
+    ) -> Result<Option<SchemaRef>> {
+        self.audit.relation_names.lock().clear();
+        let schema = self.describe_statement(statement, parameters).await;
+        schema.inspect_err(|error| self.record_refusal(Some(&statement.sql), error))
+    }
+
+    async fn describe_statement(
         &self,
         statement: &Statement,
         parameters: &[Parameter],
@@ -217,11 +239,16 @@ impl Session {
         parameters: &[Parameter],
         interrupt: &Interrupt,
     ) -> Result<Response> {
+        let audit = self.begin_audit(statement, interrupt).await?;
         let (statement, copy_format) = match &statement.command {
             Command::CopyOutput { statement, format } => (&**statement, Some(format.clone())),
             _ => (statement, None),
         };
-        Ok(match (self.execute_command(statement, parameters, interrupt).await?, copy_format) {
+        let response = self.execute_command(statement, parameters, interrupt).await;
+        self.end_audit(audit, response.as_ref().err());
+        // The statement may have changed the role, or restored earlier settings. The next one reports any failure.
+        _ = self.refresh_identity();
+        Ok(match (response?, copy_format) {
             (Response::Rows { rows, .. }, Some(format)) => Response::Copy { rows, format },
             (response, _) => response,
         })
@@ -235,12 +262,17 @@ impl Session {
     ) -> Result<Response> {
         (self.interrupt, self.statement_start) = (interrupt.clone(), SystemTime::now());
         self.statement_bytes = match statement.command {
-            Command::User(_) | Command::Alter(_) | Command::DropSchemas { .. } => statement.sql.len(),
+            Command::Role(_) | Command::Access(_) | Command::Alter(_) | Command::DropSchemas { .. } => {
+                statement.sql.len()
+            }
             _ => 0,
         };
         if !matches!(statement.command, Command::Transaction(_)) {
             interrupt.check()?;
             self.check_transaction()?;
+            self.catalog_transaction
+                .lock()
+                .check_rights_unchanged(self.service.store.get_cached_catalog())?;
         }
         self.refresh_identity()?;
         self.check_pending_lake_commit(&statement.command)?;
@@ -304,7 +336,7 @@ impl Session {
             {
                 bail!(ReadOnlyTransaction, "cannot write in a read-only transaction")
             }
-            Command::User(command) => interrupt.run(self.change_user(command)).await?,
+            Command::Role(command) => interrupt.run(self.change_roles(command)).await?,
             command => {
                 let response = self.execute_data_statement(statement, parameters, interrupt).await?;
                 self.export_count += u64::from(matches!(command, Command::CopyToFile { .. }));

@@ -15,6 +15,8 @@ use plimsoll_store::{Boundary, EXPORT_PREFIX, Overlap, Store};
 use crate::ServiceConfig;
 use crate::hidden_tables::HiddenTables;
 
+const READABLE_OPTIONS: &str = "--data, --external-location and --export-location";
+
 /// All are normalized URLs.
 pub struct Locations {
     pub data: Option<String>,
@@ -70,9 +72,27 @@ impl Locations {
     }
 
     pub async fn resolve_readable(&self, location: &str) -> Result<String> {
-        let options = "--data, --external-location and --export-location";
-        let (url, target) = self.resolve_location(location, &self.readable, options).await?;
+        let (url, target) = self.resolve_location(location, &self.readable, READABLE_OPTIONS).await?;
         check_overlap(location, self.store_boundary.find_overlap(&target)).map(|()| url)
+    }
+
+    /// Returns the path under which the catalog has the privileges on `url`. A restored store keeps those on its exports.
+    pub async fn find_acl_path(&self, url: &str) -> Result<String> {
+        Ok(self.format_acl_path(&self.store_boundary.canonicalize_location(url).await?))
+    }
+
+    fn format_acl_path(&self, target: &Path) -> String {
+        let path = target.strip_prefix(&self.store_boundary.root).unwrap_or(target);
+        path.display().to_string().trim_end_matches('/').into()
+    }
+
+    pub async fn is_under_export_location(&self, url: &str) -> Result<bool> {
+        self.is_under_any_root(&self.store_boundary.canonicalize_location(url).await?, &self.writable).await
+    }
+
+    /// Like [`Self::find_acl_path`], for the location of a `GRANT`.
+    pub async fn resolve_grantable(&self, location: &str) -> Result<String> {
+        self.find_acl_path(&self.resolve_location(location, &self.readable, READABLE_OPTIONS).await?.0).await
     }
 
     pub async fn check_readable(self: Arc<Self>, url: String) -> Result<()> {
@@ -109,12 +129,19 @@ impl Locations {
         check_overlap(url, self.store_boundary.find_overlap(&target))
     }
 
-    /// So may an entry below a table's directory. A cycle of links fails only the queries that select it.
+    /// So may an entry below a table's directory.
     pub async fn check_link(self: Arc<Self>, url: String) -> Result<()> {
-        match self.check_data_table(&url).await {
-            Err(error) if error.kind == ErrorKind::InvalidArgument => Ok(()),
-            outcome => outcome,
-        }
+        self.resolve_link(&url).await.map(drop)
+    }
+
+    /// Returns the ACL path of the link's target. It is `None` for a cycle, which fails only the queries that select it.
+    pub async fn resolve_link(&self, url: &str) -> Result<Option<String>> {
+        let target = match self.store_boundary.canonicalize_location(url).await {
+            Err(error) if error.kind == ErrorKind::InvalidArgument => return Ok(None),
+            target => target?,
+        };
+        check_overlap(url, self.store_boundary.find_overlap(&target))?;
+        Ok(Some(self.format_acl_path(&target)))
     }
 
     pub fn has_writable_tables(&self) -> bool {

@@ -14,6 +14,7 @@ use plimsoll_store::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::audit::{run_audit_expiry, run_audit_writes};
 use crate::compaction::run_compactions;
 use crate::migration::run_checksum_migration;
 use crate::{Identity, Service};
@@ -80,6 +81,8 @@ impl Service {
         spawn_essential_task(run_temporary_claim_renewals(Arc::downgrade(self)));
         spawn_essential_task(run_outage_checks(Arc::downgrade(self)));
         spawn_essential_task(run_history_writes(Arc::downgrade(self)));
+        spawn_essential_task(run_audit_writes(Arc::downgrade(self)));
+        tokio::spawn(run_audit_expiry(Arc::downgrade(self), *self.config.audit_retention));
         tokio::spawn(run_compactions(Arc::downgrade(self)));
         tokio::spawn(run_checksum_migration(self.store.clone()));
         let collector = Collector::new(self.store.clone(), self.config.get_retention())
@@ -186,12 +189,12 @@ impl Service {
         self.update_listed_query(query_id, ListedState::Incomplete).await;
     }
 
-    /// Saves the queries that have ended, and claims those that have not, and the files that sessions need.
+    /// Saves the audit log and the queries that have ended, and claims those that have not, and the files that sessions need.
     pub async fn flush_history(&self) -> Result<()> {
-        let saving = self.save_history().await;
+        let (saving, auditing) = tokio::join!(self.save_history(), self.audit_writer.flush_records());
         let (activity_outcome, claims_outcome) =
             futures::join!(self.renew_activity(), self.renew_temporary_claims());
-        saving.and(activity_outcome).and(claims_outcome)
+        saving.and(auditing).and(activity_outcome).and(claims_outcome)
     }
 
     async fn save_history(&self) -> Result<()> {

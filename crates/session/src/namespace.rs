@@ -13,6 +13,7 @@ use plimsoll_store::{
 use plimsoll_table::DataDirectory;
 use tokio::sync::OnceCell;
 
+use crate::access::Rights;
 use crate::saved_result::RESULT_SCHEMA;
 use crate::table_versions::remove_version;
 use crate::{Identity, Service, Session, pg_catalog};
@@ -95,6 +96,8 @@ pub struct Namespace {
     /// Includes the session's uncommitted changes.
     pub catalog: Arc<Catalog>,
     committed: Arc<Catalog>,
+    /// Those of the session's role.
+    pub rights: Rights,
     /// The names in `search_path`. Unless it has the temporary schema, that is first.
     pub search_path: Vec<String>,
     /// The names in `search_path` up to the first that is built in or in `catalog`, where a new relation goes by default.
@@ -228,6 +231,11 @@ impl Namespace {
         {
             self.get_changeable_schema(schema_name)?;
         }
+        if let Some(schema_name) =
+            name.schema.as_ref().filter(|name| self.catalog.schemas.contains_key(*name))
+        {
+            self.rights.require_usage(&self.catalog, schema_name)?;
+        }
         match self.find_relation(name).await? {
             Some(key) if self.catalog.get_relation(&key).is_none() => {
                 bail!(PermissionDenied, "table \"{}\" is in --data, which is read-only", key.name)
@@ -308,17 +316,19 @@ impl Session {
         let store = &self.service.store;
         let (committed, catalog) = CatalogTransaction::read_catalog(&self.catalog_transaction, store).await?;
         // The login and the statement's start may have checked the user against an older catalog.
-        if self.identity != Identity::build_system_identity() {
-            self.service.refresh_identity(&self.identity)?;
-        }
+        let identity = match self.identity == Identity::build_system_identity() {
+            true => self.identity.clone(),
+            false => self.service.refresh_identity(&self.identity)?,
+        };
         let table_claim = store.claim_tables(committed.clone());
-        let mut search_path = self.list_search_path();
+        let mut search_path = self.list_search_path(&catalog);
         let mut creation_paths = search_path.split_inclusive(|name| is_known_schema(&catalog, name));
         let creation_path = creation_paths.next().unwrap_or_default().to_vec();
         if !search_path.contains(&TEMPORARY_SCHEMA.into()) {
             search_path.insert(0, TEMPORARY_SCHEMA.into());
         }
         Ok(Namespace {
+            rights: identity.get_rights(&catalog),
             search_path,
             creation_path,
             iceberg_tables: Default::default(),

@@ -133,7 +133,7 @@ impl Session {
             return Ok(());
         }
         let (resolver, nulls) = (Resolver::new(self, Purpose::Describe)?, Parameter::build_nulls(types));
-        let target = self.resolve_target(&resolver, &insertion.target).await?;
+        let target = self.resolve_target(&resolver, &insertion.target, insertion.get_privileges()).await?;
         self.register_inserted_rows(&resolver, &target, Default::default()).await?;
         let query = bind_returning(&resolver, returning, &nulls, &target, BindingMode::TypeInference).await;
         infer_bound_types(&resolver, query, types).await
@@ -148,16 +148,15 @@ impl Session {
             return Ok(());
         }
         let (resolver, nulls) = (Resolver::new(self, Purpose::Describe)?, Parameter::build_nulls(types));
-        if let Command::Insert(Insertion { target, literal_rows: Some(rows), .. }) = &statement.command {
+        if let Command::Insert(insertion @ Insertion { literal_rows: Some(rows), .. }) = &statement.command {
             return rows
-                .infer_parameter_types(&resolver, &self.describe_target(&resolver, target).await?, types)
+                .infer_parameter_types(&resolver, &self.describe_target(&resolver, insertion).await?, types)
                 .await;
         }
         let binding = async {
             let mut query = resolver.bind_sql(&query.sql, &nulls, BindingMode::TypeInference).await?;
             if let Command::Insert(insertion) = &statement.command {
-                query.insertion_target =
-                    Some(self.describe_target(&resolver, &insertion.target).await?.insertion);
+                query.insertion_target = Some(self.describe_target(&resolver, insertion).await?.insertion);
             }
             if let Command::ChangeRows(change) = &statement.command {
                 query.insertion_target = Some(self.resolve_change(&resolver, change).await?.insertion);

@@ -10,8 +10,8 @@ use futures::FutureExt;
 use plimsoll_coordinator::{QueryHandle, QueryOutcome, Submission, limit_plan_width};
 use plimsoll_pgformat::{Parameter, get_postgres_type};
 use plimsoll_planner::{
-    format_plan, freeze_query, get_planning_budget, get_result_schema, plan_local_query, plan_query,
-    reopen_tables, run_planning_task,
+    format_plan, freeze_query, get_planning_budget, get_result_schema, has_recursion, plan_local_query,
+    plan_query, reopen_tables, run_planning_task,
 };
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
@@ -107,6 +107,7 @@ impl Session {
             }
             if !matches!(statement.command, Command::WriteBufferedRows(_)) {
                 self.send_notice(Notice::QueryStarted(handle.get_id()));
+                *self.audit.query_id.lock() = Some(handle.get_id());
             }
             resolver.set_query_id(handle.get_id());
             let execution = Execution { session: self, handle: &handle, resolver, parameters };
@@ -170,6 +171,9 @@ impl Session {
             Err(error) if error.kind == ErrorKind::LimitExceeded => return Ok(Route::Cluster(None)),
             plan => plan?,
         };
+        if has_recursion(&resolver.state) {
+            return Ok(Route::Cluster(None));
+        }
         let planned = plan_local_query(&resolver.state, plan, &LOCAL_SHAPE).await?;
         let rows = self.service.local_executor.run_query(planned).await?;
         // Rows for which the session has no memory are computed again on the cluster, which saves them.
@@ -255,6 +259,24 @@ impl Execution<'_> {
     }
 
     pub async fn run_plan(&self, plan: &Arc<LogicalPlan>, spec: ResultSpec) -> Result<QueryOutcome> {
+        if self.resolver.reads_with_owner_rights.load(Ordering::Relaxed) {
+            self.handle.restrict_statistics();
+        }
+        let _charges = if has_recursion(&self.resolver.state) {
+            Box::pin(self.run_recursions(plan)).await?
+        } else {
+            vec![]
+        };
+        self.run_attempts(self.handle, plan, spec).await
+    }
+
+    /// Runs `plan`, whose recursive CTEs have their rows, as the query of `handle`.
+    pub async fn run_attempts(
+        &self,
+        handle: &QueryHandle,
+        plan: &Arc<LogicalPlan>,
+        spec: ResultSpec,
+    ) -> Result<QueryOutcome> {
         let state = &self.resolver.state;
         let min_worker_count = self.session.get_settings().get_min_planned_worker_count();
         let opened_snapshot_index = &AtomicU32::new(0);
@@ -281,6 +303,14 @@ impl Execution<'_> {
         if !matches!(self.session.service.cluster.get_shape().now_or_never(), Some(Ok(_))) {
             freeze_query(state, plan.clone()).await?;
         }
+        let Session { service, identity, .. } = self.session;
+        let mut permit =
+            service.role_queue.enqueue_query(&service.store.get_cached_catalog(), &identity.user_name);
+        if let Some(permit) = permit.as_mut().filter(|permit| permit.admission.is_empty()) {
+            freeze_query(state, plan.clone()).await?;
+            handle.begin_span(SpanKind::Queueing);
+            _ = (&mut permit.admission).await;
+        }
         let submission = Submission {
             user_name: self.session.identity.user_name.clone(),
             session_id: self.session.id,
@@ -288,7 +318,8 @@ impl Execution<'_> {
             result: spec,
             sharing: self.session.get_settings().get_sharing_mode(),
         };
-        self.session.service.cluster.run_query(self.handle, replan, submission).await
+        let outcome = service.cluster.run_query(handle, replan, submission).await;
+        outcome.map_err(|error| self.resolver.redact_error(error))
     }
 
     pub fn build_client_spec(&self) -> ResultSpec {
@@ -304,6 +335,7 @@ impl Execution<'_> {
 
     async fn explain_query(&self, query: &Query, is_analyzed: bool) -> Result<String> {
         let (plan, cluster) = (self.plan_logically(query).await?, &self.session.service.cluster);
+        self.resolver.authorize_explanation()?;
         if !is_analyzed {
             let (state, shape) = (&self.resolver.state, cluster.get_shape().await?);
             let planned = build_executable_plan(

@@ -15,6 +15,8 @@ use plimsoll_store::{Definition, RelationKey, SYSTEM_OWNER};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use crate::access::Object;
+use crate::access::tables::AclInfo;
 use crate::comments::list_comments;
 use crate::namespace::{INFORMATION_SCHEMA, USER_SCHEMA};
 use crate::resolver::{Purpose, Resolver};
@@ -42,6 +44,7 @@ pub struct RelationInfo {
     pub is_visible: bool,
     pub owner: String,
     pub definition: Definition,
+    pub(crate) acl: AclInfo,
     /// Each has the position of its column, or 0.
     pub comments: Vec<(i32, String)>,
     /// `None` if it was not asked for, or if the relation is invalid or its files are denied.
@@ -131,7 +134,7 @@ impl Session {
         &self,
         patterns: &[RelationPattern],
     ) -> Result<(Vec<RelationInfo>, Option<SemaphorePermit<'static>>)> {
-        let resolver = Resolver::new(self, Purpose::Describe)?;
+        let resolver = Resolver::for_listing(self)?;
         let namespace = resolver.get_namespace().await?;
         let define_external = |location| {
             (
@@ -167,6 +170,11 @@ impl Session {
             let prefix = if *schema_name == USER_SCHEMA { String::new() } else { format!("{schema_name}.") };
             let mut search_path = namespace.search_path.iter().map(String::as_str);
             RelationInfo {
+                acl: AclInfo::new(
+                    catalog,
+                    &namespace.rights,
+                    &Object::from_relation_name(catalog, schema_name, name),
+                ),
                 id: (compute_object_id(&(prefix + name))..)
                     .find(|&id| used_ids.insert(id))
                     .unwrap_or_default(),
@@ -271,6 +279,7 @@ impl Session {
                     is_visible: false,
                     owner: SYSTEM_OWNER.into(),
                     definition,
+                    acl: AclInfo::default(),
                     comments: Vec::new(),
                     schema,
                 });

@@ -36,6 +36,8 @@ use plimsoll_store::{Definition, Dependency, Relation, RelationKey, SchemaId, Sp
 use plimsoll_table::{Declaration, Revision, Table};
 use tokio::sync::{Mutex, OnceCell};
 
+use crate::access::{Rights, TableOrigin};
+use crate::audit::AUDIT_TABLE;
 use crate::binding::{BindingMode, BoundQuery};
 use crate::definition::is_view;
 use crate::equality_deletes::plan_anti_join;
@@ -63,7 +65,7 @@ pub enum Purpose {
 }
 
 pub struct Resolver<'a> {
-    session: &'a Session,
+    pub session: &'a Session,
     pub purpose: Purpose,
     pub state: Arc<SessionState>,
     pub widening: Arc<Widening>,
@@ -72,6 +74,15 @@ pub struct Resolver<'a> {
     /// The relations that `system.columns` describes. The lock is held while a system table is built.
     described_relations: Mutex<Vec<RelationPattern>>,
     has_table_error: AtomicBool,
+    /// Those of the statement's query.
+    audit_time_bounds: OnceCell<Vec<(String, bool)>>,
+    /// Whether the statement names anything that not every reader may read.
+    pub has_read_restricted: AtomicBool,
+    /// Whether a view reads a relation that the session's role may not read.
+    pub reads_with_owner_rights: AtomicBool,
+    /// Whether `schemas` may have relations that were opened with the rights of a view's owner.
+    has_stored_view: AtomicBool,
+    is_listing: bool,
 }
 
 impl<'a> Resolver<'a> {
@@ -79,14 +90,15 @@ impl<'a> Resolver<'a> {
         Self::with_widening(session, purpose, Arc::default())
     }
 
+    /// Returns one that finds only columns, as the catalog shows them to everyone. It needs no privilege, and runs nothing.
+    pub fn for_listing(session: &'a Session) -> Result<Self> {
+        Ok(Self { is_listing: true, ..Self::new(session, Purpose::Describe)? })
+    }
+
     pub fn with_widening(session: &'a Session, purpose: Purpose, widening: Arc<Widening>) -> Result<Self> {
-        let (schemas, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
-        for name in BUILTIN_SCHEMAS.into_iter().chain([USER_SCHEMA]) {
-            schemas.register_schema(name, Arc::new(MemorySchemaProvider::new())).map_err(convert_error)?;
-        }
-        catalogs.register_catalog(CATALOG_NAME.into(), schemas.clone());
+        let (schemas, catalogs) = create_catalog(BUILTIN_SCHEMAS.into_iter().chain([USER_SCHEMA]))?;
         let mut state = session.service.planner_state.clone();
-        state.register_catalog_list(Arc::new(catalogs));
+        state.register_catalog_list(catalogs);
         state.config_mut().options_mut().execution.time_zone =
             Some(session.get_settings().get_time_zone_name().into());
         set_forced_distribution(&mut state, session.get_settings().get_entry("force_distribution")?.1);
@@ -94,6 +106,7 @@ impl<'a> Resolver<'a> {
         set_cache_mode(&mut state, session.get_settings().get_cache_mode());
         set_forced_filters(&mut state, session.get_settings().get_entry("force_runtime_filters")?.1);
         state.config_mut().set_extension(Arc::new(PlanningBudget::new(&session.service.memory.statements)));
+        state.config_mut().set_extension(Arc::new(plimsoll_planner::RecursionCount::default()));
         let statement_start = match purpose {
             Purpose::Describe => SystemTime::now(),
             Purpose::Run(_) => session.statement_start,
@@ -115,6 +128,11 @@ impl<'a> Resolver<'a> {
             schemas,
             described_relations,
             has_table_error: AtomicBool::new(false),
+            audit_time_bounds: OnceCell::new(),
+            has_read_restricted: false.into(),
+            reads_with_owner_rights: false.into(),
+            has_stored_view: false.into(),
+            is_listing: false,
         })
     }
 
@@ -168,6 +186,7 @@ impl<'a> Resolver<'a> {
     /// A resolver plans one query, since its system tables hold only the rows that this query needs.
     pub async fn plan_query(&self, query: BoundQuery) -> Result<Arc<LogicalPlan>> {
         self.described_relations.lock().await.clone_from(&query.described_relations);
+        _ = self.audit_time_bounds.set(query.audit_time_bounds.clone());
         let plan = self.plan_at_depth(&self.state, query, 0).await;
         self.namespace.get().into_iter().for_each(Namespace::release_unread_tables);
         plan
@@ -278,7 +297,7 @@ impl<'a> Resolver<'a> {
             bail!(DuplicateTable, "relation \"{name}\" is ambiguous; rename one of {}", urls.join(" and "))
         };
         self.session.service.locations.check_data_table(url).await?;
-        self.open_table(url, Vec::new(), None, revision).await
+        self.open_table(TableOrigin::Data(name), url, Vec::new(), None, revision).await
     }
 
     async fn open_definition(
@@ -288,17 +307,23 @@ impl<'a> Resolver<'a> {
         revision: Revision,
         depth: usize,
     ) -> Result<Arc<dyn TableProvider>> {
-        let (service, name) = (&self.session.service, &key.name);
+        let (service, catalog) = (&self.session.service, &self.get_namespace().await?.catalog);
+        let get_owner_rights = || match self.is_listing {
+            true => Rights::build_unrestricted(),
+            false => service.get_owner_rights(catalog, &relation.owner),
+        };
+        let name = &key.name;
         match &relation.definition {
             Definition::External { location, columns, has_column_list } => {
                 let columns = Vec::from_iter(
                     columns.iter().map(|(name, text)| (name.clone(), remove_ignored_modifiers(text))),
                 );
-                self.open_external_table(location, &columns, *has_column_list, revision).await
+                self.open_external_table(location, &columns, *has_column_list, revision, get_owner_rights())
+                    .await
             }
             _ if revision != Revision::Latest => Err(build_version_error(name)),
             Definition::Managed { columns, variable_scales, .. } => {
-                let files = self.get_namespace().await?.catalog.get_files(relation.id);
+                let files = catalog.get_files(relation.id);
                 service.open_managed_files(Some(relation.id), name, columns, variable_scales, files).await
             }
             Definition::View { sql, bindings, .. } => {
@@ -307,7 +332,9 @@ impl<'a> Resolver<'a> {
                     None => sql.to_ascii_lowercase().contains("unpivot"),
                 };
                 let recorder = needs_check.then(Arc::<BindingRecorder>::default);
-                let view = self.open_stored_view(key, &relation.definition, depth, recorder.clone()).await?;
+                let view = self
+                    .open_stored_view(key, &relation.definition, get_owner_rights(), depth, recorder.clone())
+                    .await?;
                 match (bindings, recorder.map(|recorder| recorder.take_bindings())) {
                     (Some(recorded), Some(current)) => check_bindings(name, recorded, &current)?,
                     (None, Some(current)) => check_earlier_labels(name, &current)?,
@@ -322,6 +349,7 @@ impl<'a> Resolver<'a> {
         &self,
         key: &RelationKey,
         definition: &Definition,
+        owner: Rights,
         depth: usize,
         recorder: Option<Arc<BindingRecorder>>,
     ) -> Result<Arc<dyn TableProvider>> {
@@ -334,7 +362,8 @@ impl<'a> Resolver<'a> {
         let literal_zone = time_zone.as_deref().and_then(Zone::parse_setting);
         let literal_zone = literal_zone.filter(|zone| *zone != self.session.get_settings().get_time_zone());
         let dependencies = locate_dependencies(key, &self.get_namespace().await?.catalog, dependencies)?;
-        let mut query = BoundQuery { recorder, ..self.bind_stored_view(sql, dependencies).await? };
+        self.has_stored_view.store(true, Relaxed);
+        let mut query = BoundQuery { recorder, ..self.bind_stored_view(sql, dependencies, owner).await? };
         if let datafusion::sql::parser::Statement::Statement(statement) = &mut query.statement
             && bindings.iter().flatten().all(|(part, _)| part != plimsoll_planner::CHANGED_CALL)
         {
@@ -342,7 +371,7 @@ impl<'a> Resolver<'a> {
         }
         let planning =
             self.plan_bound_view(query, column_names, depth + 1, LiteralSource::StoredView, literal_zone);
-        let view = build_view_table(planning.await?);
+        let view = build_view_table(self.add_security_barrier(planning.await?));
         self.check_renamed_columns(&key.name, &*view, renamed_columns).await.map(|()| view)
     }
 
@@ -352,26 +381,33 @@ impl<'a> Resolver<'a> {
         columns: &[(String, String)],
         has_column_list: Option<bool>,
         revision: Revision,
+        rights: Rights,
     ) -> Result<Arc<dyn TableProvider>> {
         let fields =
             try_join_all(columns.iter().map(|(name, sql_type)| self.build_field(name, sql_type))).await?;
-        let url = self.session.service.locations.resolve_readable(location).await?;
-        self.open_table(&url, fields, has_column_list, revision).await
+        let url = self.build_file_access(rights.clone()).await?.resolve_readable(location).await?;
+        self.open_table(TableOrigin::External(&rights), &url, fields, has_column_list, revision).await
     }
 
-    async fn bind_stored_view(&self, sql: &str, dependencies: Vec<Dependency>) -> Result<BoundQuery> {
+    async fn bind_stored_view(
+        &self,
+        sql: &str,
+        dependencies: Vec<Dependency>,
+        owner: Rights,
+    ) -> Result<BoundQuery> {
         let budget = get_planning_budget(&self.state);
-        self.session.bind_sql(&budget, sql, &[], BindingMode::View, Some(dependencies)).await
+        let query = self.session.bind_sql(&budget, sql, &[], BindingMode::View, Some(dependencies)).await?;
+        Ok(BoundQuery { view_owner: Some(owner), ..query })
     }
 
     async fn open_builtin_view(&self, sql: &str, depth: usize) -> Result<Arc<dyn TableProvider>> {
-        let query = self.bind_stored_view(sql, Vec::new()).await?;
+        let query = self.bind_stored_view(sql, Vec::new(), Rights::build_unrestricted()).await?;
         self.plan_bound_view(query, &[], depth + 1, LiteralSource::StoredView, None)
             .await
             .map(build_view_table)
     }
 
-    fn plan_at_depth<'b>(
+    pub fn plan_at_depth<'b>(
         &'b self,
         state: &'b Arc<SessionState>,
         query: BoundQuery,
@@ -384,6 +420,12 @@ impl<'a> Resolver<'a> {
             let targets =
                 if depth == 0 { observe_listing(&self.state, opening).await } else { opening.await }?;
             let (targets, mut state) = (HashMap::from_iter(targets.into_iter().flatten()), state.clone());
+            if self.has_stored_view.load(Relaxed) {
+                let opened =
+                    query.references.iter().map(|reference| targets.get(reference).unwrap_or(reference));
+                Arc::make_mut(&mut state)
+                    .register_catalog_list(self.select_relations(opened.collect()).await?);
+            }
             if !targets.is_empty() {
                 Arc::make_mut(&mut state).config_mut().set_extension(Arc::new(RelationTargets(targets)));
             }
@@ -393,6 +435,24 @@ impl<'a> Resolver<'a> {
             create_logical_plan(&state, query.statement, query.insertion_target).await
         }
         .boxed()
+    }
+
+    /// Returns a catalog of only `targets`, so that the planner can reach no relation that was opened with other rights.
+    async fn select_relations(
+        &self,
+        targets: Vec<&TableReference>,
+    ) -> Result<Arc<MemoryCatalogProviderList>> {
+        let (schemas, catalogs) = create_catalog(self.schemas.schema_names().iter().map(String::as_str))?;
+        for target in targets {
+            let (schema_name, name) = (target.schema().unwrap_or(USER_SCHEMA), target.table());
+            if let Some((opened, selected)) =
+                self.schemas.schema(schema_name).zip(schemas.schema(schema_name))
+                && let Some(provider) = opened.table(name).await.map_err(convert_error)?
+            {
+                _ = selected.register_table(name.into(), provider);
+            }
+        }
+        Ok(catalogs)
     }
 
     /// Returns an entry of [`RelationTargets`], if `reference` needs one.
@@ -413,6 +473,7 @@ impl<'a> Resolver<'a> {
             target.is_none() && matches!(written.schema(), Some(USER_SCHEMA | "pg_catalog"));
         if !(may_be_function && self.is_table_function(reference.table(), &query.statement).await?) {
             let resolved = target.as_ref().unwrap_or(reference);
+            self.authorize_read(resolved, query.view_owner.as_ref()).await?;
             self.register_relation(resolved, depth).await?;
             // A stored view keeps the relation that it first meant.
             if self.purpose != Purpose::Describe
@@ -518,6 +579,11 @@ impl<'a> Resolver<'a> {
                     self.session.pin_table(format!("{:?}", (schema_name, name)), &self.widening, opening);
                 self.build_provider(self.record_table_error(pinning.await)?).await?
             }
+            (_, SYSTEM_SCHEMA, purpose) if name == AUDIT_TABLE => {
+                let bounds = self.audit_time_bounds.get().map_or(&[][..], Vec::as_slice);
+                let period = Box::pin(self.session.compute_audit_period(bounds)).await;
+                Box::pin(self.session.open_audit_table(purpose, period)).await?
+            }
             (_, SYSTEM_SCHEMA, _) => {
                 let budget = get_planning_budget(&self.state);
                 let described_relations = self.described_relations.lock().await;
@@ -553,6 +619,7 @@ impl<'a> Resolver<'a> {
 
     async fn open_table(
         &self,
+        origin: TableOrigin<'_>,
         url: &str,
         columns: Vec<Field>,
         has_column_list: Option<bool>,
@@ -561,8 +628,10 @@ impl<'a> Resolver<'a> {
         let time_zone = get_time_zone(self.state.config_options()).to_string();
         let widened_columns = self.widening.columns.clone();
         let declaration = Declaration { columns, has_column_list, time_zone, widened_columns };
-        let opening = Table::open_revision(&self.session.service.storage, url, &declaration, revision);
-        let key = format!("{:?}", (url, &declaration.columns, has_column_list, revision));
+        let owner = if let TableOrigin::External(rights) = origin { Some(rights.get_role()) } else { None };
+        let storage = self.build_table_storage(origin, url).await?;
+        let opening = Table::open_revision(&storage, url, &declaration, revision);
+        let key = format!("{:?}", (url, &declaration.columns, has_column_list, revision, owner));
         let table = self.session.pin_table(key, &self.widening, opening).await?;
         if self.purpose != Purpose::Describe {
             self.widening.record_table(&table);
@@ -587,6 +656,18 @@ impl<'a> Resolver<'a> {
         let plan = create_logical_plan(&self.state, query.statement, None).await?;
         Ok(get_result_schema(&self.state, &plan).await?.field(0).clone().with_name(name))
     }
+}
+
+/// Returns a catalog of empty schemas, and the list that has only that catalog.
+fn create_catalog<'a>(
+    schema_names: impl Iterator<Item = &'a str>,
+) -> Result<(Arc<MemoryCatalogProvider>, Arc<MemoryCatalogProviderList>)> {
+    let (schemas, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
+    for name in schema_names {
+        schemas.register_schema(name, Arc::new(MemorySchemaProvider::new())).map_err(convert_error)?;
+    }
+    catalogs.register_catalog(CATALOG_NAME.into(), schemas.clone());
+    Ok((schemas, catalogs.into()))
 }
 
 fn build_view_table(plan: Arc<LogicalPlan>) -> Arc<dyn TableProvider> {

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::TableReference;
 use plimsoll_pgformat::Parameter;
-use plimsoll_planner::{ChangeTarget, UNLIMITED_LENGTH, get_result_schema};
+use plimsoll_planner::{ActionKind, ChangeAction, ChangeTarget, UNLIMITED_LENGTH, get_result_schema};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::result::CHANGE_COLUMN_COUNT;
-use plimsoll_store::{Column, ColumnType, Manifest, PartStream};
+use plimsoll_store::{Column, ColumnType, Manifest, PartStream, Privileges};
 
 use crate::binding::BindingMode;
 use crate::command::RowChange;
+use crate::definition::get_permitted_relation;
 use crate::managed_files::FileScope;
 use crate::namespace::CATALOG_NAME;
 use crate::query::Execution;
@@ -32,7 +33,15 @@ impl Session {
         resolver: &Resolver<'_>,
         change: &RowChange,
     ) -> Result<WriteTarget> {
-        let mut target = self.resolve_target(resolver, &change.target).await?;
+        let get_privilege = |action: &ChangeAction| match action.kind {
+            ActionKind::Insert { .. } => Privileges::INSERT,
+            ActionKind::Update(_) => Privileges::UPDATE,
+            ActionKind::Delete => Privileges::DELETE,
+            ActionKind::DoNothing => Privileges::SELECT,
+        };
+        let privileges =
+            change.clauses.actions.iter().fold(Privileges::NONE, |sum, action| sum | get_privilege(action));
+        let mut target = self.resolve_target(resolver, &change.target, privileges).await?;
         let (catalog, WriteTarget { key, relation_id, columns, .. }) =
             (&resolver.get_namespace().await?.catalog, &target);
         let files = catalog.get_files(*relation_id);
@@ -45,6 +54,7 @@ impl Session {
             Some(alias) => TableReference::bare(alias.as_str()),
             None => TableReference::full(CATALOG_NAME, schema_name, key.name.as_str()),
         };
+        let read_error = get_permitted_relation(catalog, &self.identity, key, Privileges::SELECT).err();
         let mut clauses = change.clauses.clone();
         for column_name in clauses.list_column_names() {
             *column_name = columns[find_column_index(&key.name, columns, column_name)?].name.clone();
@@ -55,7 +65,7 @@ impl Session {
                 .filter(|&length| column.sql_type == ColumnType::Text && length != UNLIMITED_LENGTH)
         };
         let max_lengths = columns.iter().map(get_max_length).collect();
-        target.insertion.change = Some(ChangeTarget { table, name, max_lengths, read_error: None, clauses });
+        target.insertion.change = Some(ChangeTarget { table, name, max_lengths, read_error, clauses });
         Ok(target)
     }
 

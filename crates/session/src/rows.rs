@@ -27,7 +27,7 @@ pub struct RowStream {
     /// The indexes of the rows that have not been taken.
     remaining_rows: Range<u64>,
     /// What cannot be evicted, other than the schema.
-    resident_bytes: usize,
+    pub(crate) resident_bytes: usize,
     pub(crate) charge: Option<Arc<Charge>>,
     /// Moves to the delivery that takes the last row.
     pub(crate) delivery_guard: Option<Arc<DeliveryGuard>>,

@@ -13,6 +13,7 @@ use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, Ident, SetExpr, TableAlias, TableFactor};
 use futures::TryStreamExt;
+use futures::stream::BoxStream;
 use plimsoll_planner::convert_error;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
@@ -146,7 +147,9 @@ impl Session {
         if is_small {
             return build_memory_table(schema, rows.into_batches().try_collect().await?);
         }
-        let files = self.write_temporary_file(rows, reader).await?;
+        let footer_bytes = estimate_footer_bytes(&rows);
+        let files =
+            self.write_temporary_file(schema.clone(), rows.into_batches(), footer_bytes, reader).await?;
         self.open_temporary_files(&schema, &scales, files).await
     }
 
@@ -156,17 +159,33 @@ impl Session {
         rows: RowStream,
         reader: QueryId,
     ) -> Result<Arc<dyn TableProvider>> {
-        let schema = rows.schema.clone();
-        let files = self.write_temporary_file(rows, reader).await?;
+        let footer_bytes = estimate_footer_bytes(&rows);
+        self.write_temporary_batches(rows.schema.clone(), rows.into_batches(), footer_bytes, reader).await
+    }
+
+    pub(crate) async fn write_temporary_batches(
+        &self,
+        schema: SchemaRef,
+        batches: BoxStream<'_, Result<RecordBatch>>,
+        footer_bytes: usize,
+        reader: QueryId,
+    ) -> Result<Arc<dyn TableProvider>> {
+        let files = self.write_temporary_file(schema.clone(), batches, footer_bytes, reader).await?;
         self.open_temporary_files(&schema, &BTreeMap::new(), files).await
     }
 
-    async fn write_temporary_file(&self, rows: RowStream, reader: QueryId) -> Result<DataFiles> {
+    async fn write_temporary_file(
+        &self,
+        schema: SchemaRef,
+        batches: BoxStream<'_, Result<RecordBatch>>,
+        footer_bytes: usize,
+        reader: QueryId,
+    ) -> Result<DataFiles> {
         let service = &self.service;
-        check_parquet_types(&rows.schema)?;
-        let reservation = service.memory.reserve_file_writer(estimate_footer_bytes(&rows)).await?;
+        check_parquet_types(&schema)?;
+        let reservation = service.memory.reserve_file_writer(footer_bytes).await?;
         let mut table = service.store.start_temporary_table(reader).await?;
-        write_parquet(&mut table.upload, rows, reservation).await?;
+        write_parquet(&mut table.upload, schema, batches, reservation).await?;
         Ok(Arc::new(vec![Arc::new(table.finish().await?)]))
     }
 

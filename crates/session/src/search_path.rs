@@ -12,7 +12,7 @@ const USER_PLACEHOLDER: &str = "$user";
 /// The schemas that one statement sees.
 #[derive(Clone, Default)]
 pub struct VisibleSchemas {
-    /// Those of `search_path` that exist, in its order.
+    /// Those of `search_path` that exist and that the role may use, in its order.
     pub search_path: Vec<String>,
     /// Those of `pg_namespace`.
     pub all: Vec<String>,
@@ -24,12 +24,15 @@ pub(crate) fn needs_whole_search_path(sql: &str) -> bool {
 }
 
 impl Session {
-    /// Returns the distinct names in `search_path`, whether or not such schemas exist.
-    pub(crate) fn list_search_path(&self) -> Vec<String> {
-        let mut search_path = Vec::new();
+    /// Returns the distinct names in `search_path` that the role may use, whether or not such schemas exist.
+    pub(crate) fn list_search_path(&self, catalog: &Catalog) -> Vec<String> {
+        let (rights, mut search_path) = (self.identity.get_rights(catalog), Vec::new());
         for name in parse_names(self.get_settings().get_search_path()).unwrap_or_default() {
-            let name = if name == USER_PLACEHOLDER { self.identity.user_name.clone() } else { name };
-            if !search_path.contains(&name) {
+            let name =
+                if name == USER_PLACEHOLDER { self.identity.get_role_name(catalog).into() } else { name };
+            let is_usable =
+                BUILTIN_SCHEMAS.contains(&name.as_str()) || rights.require_usage(catalog, &name).is_ok();
+            if is_usable && !search_path.contains(&name) {
                 search_path.push(name);
             }
         }
@@ -42,7 +45,7 @@ impl Session {
         let mut all = Vec::from(["pg_catalog", INFORMATION_SCHEMA].map(String::from));
         all.extend(catalog.schemas.keys().cloned());
         all.extend(iceberg_schemas.list_cached_names(catalog));
-        let mut search_path = self.list_search_path();
+        let mut search_path = self.list_search_path(catalog);
         search_path.retain(|name| all.contains(name) || iceberg_schemas.has_cached_name(name));
         VisibleSchemas { search_path, all }
     }
@@ -50,11 +53,13 @@ impl Session {
     /// Asks `--iceberg-catalog` for the names in `search_path` that are not known as schemas, and that precede the current
     /// schema. Only some `sql` [depends on the later ones](needs_whole_search_path), since relations are resolved without this.
     pub(crate) async fn refresh_search_path(&self, sql: &str) -> Result<()> {
-        let known_names = self.list_visible_schemas(&self.get_cached_catalog()).search_path;
+        let catalog = self.get_cached_catalog();
+        let known_names = self.list_visible_schemas(&catalog).search_path;
         let needs_all_names = needs_whole_search_path(sql);
-        for name in self.list_search_path() {
+        for name in self.list_search_path(&catalog) {
             let exists = known_names.contains(&name)
-                || name != self.identity.user_name && self.service.iceberg_schemas.has_schema(&name).await?;
+                || name != self.identity.get_role_name(&catalog)
+                    && self.service.iceberg_schemas.has_schema(&name).await?;
             if exists && !needs_all_names {
                 break;
             }

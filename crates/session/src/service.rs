@@ -20,6 +20,7 @@ use plimsoll_table::{DataDirectory, MetadataStorage};
 use tokio::sync::OnceCell;
 use tokio_util::task::TaskTracker;
 
+use crate::audit::AuditWriter;
 use crate::iceberg_schemas::IcebergSchemas;
 use crate::identity::Credentials;
 use crate::local::LocalExecutor;
@@ -28,6 +29,7 @@ use crate::maintenance::{WrittenActivity, WrittenTemporaryClaims};
 use crate::managed_files::FileGroupCache;
 use crate::memory::MemoryPools;
 use crate::namespace::{CATALOG_NAME, USER_SCHEMA};
+use crate::role_limits::RoleQueue;
 use crate::{Identity, RelationInfo, wait_for_storage};
 
 /// Longer than the interval at which a coordinator claims its live queries.
@@ -83,6 +85,10 @@ pub struct ServiceConfig {
     #[arg(long, value_name = "DURATION", default_value = "7days")]
     pub history_retention: humantime::Duration,
 
+    /// How long the store keeps the audit log's records
+    #[arg(long, value_name = "DURATION", default_value = "90days")]
+    pub audit_retention: humantime::Duration,
+
     /// How long files are kept once no table, result or responsive coordinator needs them
     #[arg(long, value_name = "DURATION", default_value = "20s")]
     pub orphan_timeout: humantime::Duration,
@@ -121,6 +127,8 @@ pub struct Service {
     pub(crate) locations: Arc<Locations>,
     pub(crate) iceberg_schemas: Arc<IcebergSchemas>,
     pub(crate) memory: MemoryPools,
+    pub(crate) audit_writer: AuditWriter,
+    pub(crate) role_queue: RoleQueue,
     /// `None` if every client is trusted.
     pub(crate) credentials: Option<Credentials>,
     /// Has no tables. Each query adds its own to a clone.
@@ -171,6 +179,8 @@ impl Service {
             local_executor: LocalExecutor::new(TableStorage::clone(&storage), store.clone())?,
             builtin_relations: OnceCell::new(),
             commits: TaskTracker::new(),
+            audit_writer: AuditWriter::new(store.clone()),
+            role_queue: RoleQueue::default(),
             coordinator_id: rand::random(),
             unsaved_history: Mutex::default(),
             history_write_lock: Default::default(),
@@ -212,15 +222,12 @@ impl Service {
 
     /// Returns the queries that `identity` may see, oldest first.
     pub fn list_queries(&self, identity: &Identity) -> Vec<QueryInfo> {
-        let mut queries = self.cluster.list_queries();
-        queries.retain(|query| identity.may_access_query(&query.record));
-        queries
+        self.cluster.list_queries().into_iter().filter_map(|query| identity.filter_query(query)).collect()
     }
 
     /// Another user's query is reported as unknown.
     pub fn find_query(&self, identity: &Identity, query_id: QueryId) -> Result<QueryInfo> {
-        let query =
-            self.cluster.find_query(query_id).filter(|query| identity.may_access_query(&query.record));
+        let query = self.cluster.find_query(query_id).and_then(|query| identity.filter_query(query));
         query.ok_or_else(|| error!(UndefinedObject, "query {query_id} is not known to this coordinator"))
     }
 

@@ -79,6 +79,7 @@ const DEFINITIONS: &[Definition] = &[
     define("max_index_keys", "32", Kind::ReadOnly, false),
     define("partition_cache", "on", Kind::CacheMode, false),
     define("priority", "normal", Kind::Priority, false),
+    define("role", "none", Kind::Text, false),
     define("search_path", "public", Kind::SearchPath, false),
     define("server_encoding", "UTF8", Kind::ReadOnly, true),
     define("server_version", SERVER_VERSION, Kind::ReadOnly, true),
@@ -97,11 +98,13 @@ pub struct Settings {
     values: BTreeMap<&'static str, String>,
     /// The default and the upper bound of `priority`. It is refreshed before each statement.
     pub(crate) user_priority: UserPriority,
+    /// The same for `statement_timeout`.
+    role_timeout: Option<String>,
 }
 
 impl Settings {
     pub fn new(user_priority: UserPriority) -> Self {
-        Self { values: BTreeMap::new(), user_priority }
+        Self { user_priority, ..Self::default() }
     }
 
     pub(crate) fn count_bytes(&self) -> usize {
@@ -171,10 +174,21 @@ impl Settings {
     }
 
     pub fn get_statement_timeout(&self) -> Option<Duration> {
-        self.values
-            .get("statement_timeout")
-            .and_then(|value| parse_duration(value))
-            .filter(|timeout| !timeout.is_zero())
+        self.get_timeout_text().and_then(parse_duration)
+    }
+
+    fn get_timeout_text(&self) -> Option<&str> {
+        let texts = self.values.get("statement_timeout").into_iter().chain(&self.role_timeout);
+        texts.map(String::as_str).filter(|text| *text != "0").min_by_key(|text| parse_duration(text))
+    }
+
+    pub(crate) fn set_role_timeout(&mut self, timeout: Option<Duration>) {
+        self.role_timeout = timeout.map(format_duration);
+    }
+
+    /// Returns the name that `SET ROLE` has given.
+    pub(crate) fn get_role(&self) -> Option<&str> {
+        self.values.get("role").map(String::as_str).filter(|name| *name != "none")
     }
 
     /// The user's priority may have been lowered since the session set its own.
@@ -242,6 +256,9 @@ impl Settings {
     fn get_value(&self, definition: &Definition) -> &str {
         match definition.kind {
             Kind::Priority => self.get_priority().get_name(),
+            _ if definition.name == "statement_timeout" => {
+                self.get_timeout_text().unwrap_or(definition.default)
+            }
             _ if definition.name == "transaction_read_only" => format_boolean(self.is_read_only()),
             _ if definition.name == "transaction_isolation" => self.get_isolation(),
             _ => self.values.get(definition.name).map_or(definition.default, String::as_str),
@@ -304,7 +321,7 @@ const DURATION_UNITS: [(&str, u32); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 
 /// A number without a unit is in milliseconds.
-fn parse_duration(value: &str) -> Option<Duration> {
+pub(crate) fn parse_duration(value: &str) -> Option<Duration> {
     let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
     let unit = if unit.is_empty() { "ms" } else { unit.trim() };
     let (_, unit_ms) = DURATION_UNITS.iter().find(|(name, _)| *name == unit)?;

@@ -15,6 +15,8 @@ use plimsoll_pgformat::{Type, get_postgres_type, get_type_modifier, get_varchar_
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Catalog, Column, Definition, QueryRecord, RelationKey};
 
+use crate::access::Object;
+use crate::access::tables::{self, AclInfo};
 use crate::definition::{get_dependencies, is_view};
 use crate::relations::{compute_owner_id, compute_schema_id};
 use crate::resolver::Purpose;
@@ -34,7 +36,7 @@ const MAX_LOCAL_COLUMN_COUNT: usize = 50_000;
 /// The peak heap of planning, for each row of `system.columns` that is inlined.
 const PLANNING_BYTES_PER_COLUMN: usize = 2 << 10;
 
-type Columns = Vec<(&'static str, ArrayRef)>;
+pub type Columns = Vec<(&'static str, ArrayRef)>;
 
 pub async fn build_table(
     session: &Session,
@@ -44,7 +46,7 @@ pub async fn build_table(
     described_relations: &[RelationPattern],
 ) -> Result<Option<Arc<dyn TableProvider>>> {
     let (relations, _permit) = match (purpose, name) {
-        (Purpose::Run(_), "relations" | "comments" | "defaults" | "view_dependencies") => {
+        (Purpose::Run(_), "relations" | "comments" | "defaults" | "view_dependencies" | "grants") => {
             session.describe_relations(&[]).await?
         }
         (Purpose::Run(_), "columns") => session.describe_relations(described_relations).await?,
@@ -65,9 +67,13 @@ pub async fn build_table(
             &session.service.list_cached_segments(&session.identity, &session.get_cached_catalog()),
         ),
         "users" => list_user_columns(session),
+        "roles" => tables::list_role_columns(session),
+        "memberships" => tables::list_membership_columns(session),
+        "grants" => tables::list_grant_columns(session, &relations, purpose != Purpose::Describe).await?,
+        "default_privileges" => tables::list_default_columns(session),
         "settings" => list_setting_columns(session),
-        "schemas" if purpose == Purpose::Describe => list_schema_columns(&[]),
-        "schemas" => list_schema_columns(&session.list_schemas().await?),
+        "schemas" if purpose == Purpose::Describe => list_schema_columns(session, &[]),
+        "schemas" => list_schema_columns(session, &session.list_schemas().await?),
         "relations" => list_relation_columns(&relations),
         "columns" => list_field_columns(&relations),
         "comments" => list_text_columns(&relations, "comment", |info| info.comments.clone()),
@@ -130,7 +136,7 @@ async fn list_queries(
     Ok(list_visible())
 }
 
-fn build_text<T, Text: Into<Option<String>>>(rows: &[T], get_value: impl Fn(&T) -> Text) -> ArrayRef {
+pub fn build_text<T, Text: Into<Option<String>>>(rows: &[T], get_value: impl Fn(&T) -> Text) -> ArrayRef {
     Arc::new(rows.iter().map(|row| get_value(row).into().map(escape_zero_bytes)).collect::<StringViewArray>())
 }
 
@@ -150,7 +156,7 @@ fn build_shared_text(texts: impl Iterator<Item = Arc<str>>) -> Result<ArrayRef> 
     Ok(Arc::new(builder.finish()))
 }
 
-fn build_integers<T>(rows: &[T], get_value: impl Fn(&T) -> u64) -> ArrayRef {
+pub fn build_integers<T>(rows: &[T], get_value: impl Fn(&T) -> u64) -> ArrayRef {
     Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| get_value(row) as i64)))
 }
 
@@ -274,16 +280,26 @@ fn list_setting_columns(session: &Session) -> Columns {
     ]
 }
 
-fn build_small_integers<T>(rows: &[T], get_value: impl Fn(&T) -> i32) -> ArrayRef {
+pub fn build_booleans<T>(rows: &[T], get_value: impl Fn(&T) -> bool) -> ArrayRef {
+    Arc::new(BooleanArray::from_iter(rows.iter().map(|row| Some(get_value(row)))))
+}
+
+pub fn build_small_integers<T>(rows: &[T], get_value: impl Fn(&T) -> i32) -> ArrayRef {
     Arc::new(Int32Array::from_iter_values(rows.iter().map(get_value)))
 }
 
-fn list_schema_columns(schemas: &[(String, String)]) -> Columns {
+fn list_schema_columns(session: &Session, schemas: &[(String, String)]) -> Columns {
+    let catalog = session.get_cached_catalog();
+    let rights = session.identity.get_rights(&catalog);
+    let objects = schemas.iter().map(|(name, _)| Object::from_schema_name(&catalog, name));
+    let acls = Vec::from_iter(objects.map(|object| AclInfo::new(&catalog, &rights, &object)));
     vec![
         ("schema_id", build_small_integers(schemas, |(name, _)| compute_schema_id(name))),
         ("name", build_text(schemas, |(name, _)| name.clone())),
         ("owner_id", build_small_integers(schemas, |(_, owner)| compute_owner_id(owner))),
         ("owner", build_text(schemas, |(_, owner)| owner.clone())),
+        ("acl", build_text(&acls, |acl| acl.text.clone())),
+        ("is_accessible", build_booleans(&acls, |acl| acl.is_accessible)),
     ]
 }
 
@@ -303,7 +319,9 @@ fn list_relation_columns(relations: &[RelationInfo]) -> Columns {
         ("definition", build_text(relations, |info| describe(info).2)),
         ("schema_id", build_small_integers(relations, |info| compute_schema_id(&info.schema_name))),
         ("schema_name", build_text(relations, |info| info.schema_name.clone())),
-        ("is_visible", Arc::new(BooleanArray::from_iter(relations.iter().map(|info| Some(info.is_visible))))),
+        ("is_visible", build_booleans(relations, |info| info.is_visible)),
+        ("acl", build_text(relations, |info| info.acl.text.clone())),
+        ("is_accessible", build_booleans(relations, |info| info.acl.is_accessible)),
     ]
 }
 

@@ -7,13 +7,13 @@ use datafusion::logical_expr::LogicalPlan;
 use plimsoll_protocol::result::{ColumnConstraint, ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{
-    Catalog, Change, Column, DataFiles, Definition, DeletionVectors, Manifest, PartStream, Relation,
-    RelationKey, SpanKind,
+    Catalog, Change, Column, DataFiles, Definition, DeletionVectors, Manifest, PartStream, Privileges,
+    Relation, RelationKey, SpanKind,
 };
 use plimsoll_table::list_sql_names;
 
 use crate::Identity;
-use crate::definition::get_owned_relation;
+use crate::definition::get_permitted_relation;
 use crate::namespace::RelationName;
 use crate::query::Execution;
 use crate::uploads::WriteTarget;
@@ -149,6 +149,7 @@ impl Execution<'_> {
     pub async fn append_files(&self, target: &WriteTarget, written: WrittenFiles) -> Result<u64> {
         let (key, relation_id, columns) = (target.key.clone(), target.relation_id, target.columns.clone());
         let (has_inferred_scale, row_count) = (target.has_inferred_scale(), written.row_count);
+        let privileges = target.privileges;
         let plan_changes = move |catalog: &Catalog, identity: &Identity| {
             let name = &key.name;
             if catalog.get_relation(&key).is_none_or(|relation| relation.id != relation_id) {
@@ -158,7 +159,8 @@ impl Execution<'_> {
                 );
             }
             // Stored names never change, so the files fit the table after any other change of its columns.
-            let current_columns = get_writable_columns(name, get_owned_relation(catalog, identity, &key)?)?;
+            let current_columns =
+                get_writable_columns(name, get_permitted_relation(catalog, identity, &key, privileges)?)?;
             if row_count > 0 && !current_columns.iter().all(|column| is_column_satisfied(column, &columns)) {
                 bail!(
                     SourceChanged,
@@ -185,7 +187,7 @@ impl Execution<'_> {
         }
         self.change_catalog(move |catalog: &Catalog, identity: &Identity| {
             let plan_change = |key: &RelationKey| {
-                let relation = get_owned_relation(catalog, identity, key)?;
+                let relation = get_permitted_relation(catalog, identity, key, Privileges::TRUNCATE)?;
                 get_writable_columns(&key.name, relation)
                     .map(|_| Change::RemoveAllFiles { relation_id: relation.id })
             };

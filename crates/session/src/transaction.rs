@@ -250,7 +250,9 @@ impl Session {
     async fn commit_transaction(&mut self) -> Result<()> {
         self.write_buffered_rows().await.inspect_err(|_| self.abort_transaction())?;
         self.run_lake_commit().await.inspect_err(|_| self.abort_transaction())?;
-        self.identity = self.commit_changes().await.inspect_err(|_| self.abort_transaction())?;
+        let outcome = self.commit_changes().await;
+        self.record_commit(outcome.as_ref().err());
+        self.identity = outcome.inspect_err(|_| self.abort_transaction())?;
         self.settings.current = self.settings.committed.clone();
         self.transaction = None;
         Ok(())
@@ -309,6 +311,9 @@ impl Session {
             match value {
                 Some(value) => settings.current.set_value(name, value)?,
                 None => settings.current.copy_value(name, &self.default_settings)?,
+            }
+            if name.eq_ignore_ascii_case("role") {
+                self.identity.check_role_setting(&self.get_cached_catalog(), &settings.current)?;
             }
             if !is_local && !name.to_ascii_lowercase().starts_with("transaction_") {
                 settings.committed.copy_value(name, &settings.current)?;
@@ -419,6 +424,7 @@ impl Session {
         // Its rows are from after the last savepoint.
         (self.insert_buffer, self.lake_commit) = Default::default();
         self.catalog_transaction.lock().truncate_steps(savepoint.step_count);
+        self.record_rollback(savepoint.step_count);
         if savepoint.export_count != self.export_count && self.get_settings().are_warnings_enabled() {
             self.send_notice(Notice::Warning("ROLLBACK does not remove the files that COPY has written"));
         }

@@ -10,8 +10,9 @@ use plimsoll_store::{
     Catalog, Change, Column, Definition, Dependency, Relation, RelationId, RelationKey, SchemaId,
 };
 
+use crate::access::Rights;
 use crate::definition::{find_dependents, get_dependencies};
-use crate::resolver::{Purpose, Resolver};
+use crate::resolver::Resolver;
 use crate::{Notice, Session};
 
 /// The only part in the bindings of an earlier release's view, if a relation that it reads was replaced while unreadable.
@@ -217,7 +218,7 @@ impl Session {
 
     /// Returns whether the relation at `key` is a table that fails to open, or a view of one.
     async fn is_relation_unreadable(&self, key: &RelationKey) -> Result<bool> {
-        let resolver = Resolver::new(self, Purpose::Describe)?;
+        let resolver = Resolver::for_listing(self)?;
         match Box::pin(resolver.describe_relation(key)).await {
             Ok(_) => Ok(false),
             Err(error) if matches!(error.kind, ErrorKind::OutOfMemory | ErrorKind::SourceChanged) => {
@@ -235,9 +236,15 @@ impl Session {
     ) -> Result<Option<(NameBindings, Vec<String>)>> {
         use ErrorKind::{InvalidAuthorization, Io, OutOfMemory, SourceChanged};
         let Definition::View { column_names, .. } = definition else { return Ok(None) };
-        let (resolver, recorder) =
-            (Resolver::new(self, Purpose::Describe)?, Arc::<BindingRecorder>::default());
-        let view = match Box::pin(resolver.open_stored_view(key, definition, 0, Some(recorder.clone()))).await
+        let (resolver, recorder) = (Resolver::for_listing(self)?, Arc::<BindingRecorder>::default());
+        let view = match Box::pin(resolver.open_stored_view(
+            key,
+            definition,
+            Rights::build_unrestricted(),
+            0,
+            Some(recorder.clone()),
+        ))
+        .await
         {
             Ok(view) => view,
             Err(error) => {

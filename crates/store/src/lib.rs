@@ -2,6 +2,7 @@
 //!
 //! Objects are immutable, and the conditional create is the only point of agreement between processes.
 
+mod audit;
 mod bucket_map;
 mod catalog;
 mod collection;
@@ -13,12 +14,14 @@ mod migration;
 mod objects;
 mod results;
 
+pub use audit::AuditSegment;
 pub use catalog::entries::{
     Column, ColumnType, DataFile, Definition, DeletionVector, DeletionVectors, Dependency, Owner,
     PUBLIC_SCHEMA, Relation, RelationId, RelationKey, Role, RoleId, Schema, SchemaId, TEMPORARY_SCHEMA, User,
     compute_fingerprint, have_same_rows,
 };
 pub use catalog::model::{BOOTSTRAP_USER, Catalog, Change, DataFiles, SYSTEM_OWNER};
+pub use catalog::privileges::{AclKey, Grant, Privileges};
 pub use catalog::transaction::CatalogTransaction;
 pub use collection::activity::{Activity, ResultRead};
 pub use collection::claims::{Claims, TableClaim};

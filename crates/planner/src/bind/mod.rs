@@ -10,6 +10,7 @@ mod frame;
 mod grouping;
 mod ignore_nulls;
 mod inlining;
+mod iteration_table;
 mod join;
 mod named_subquery;
 mod ordered;
@@ -38,8 +39,10 @@ use self::inlining::{InlinedColumn, InlinedSubquery, MAX_INLINED_SUBQUERIES};
 use self::named_subquery::PlanIdentity;
 pub use self::regression::PAIR_AGGREGATES;
 use self::subquery_copies::{ReferenceGuards, SubqueryCopy};
+pub use self::unnest::list_expanded_arrays;
 pub use self::window::{Window, limit_groups, sees_ties};
 use crate::expression::build_cast;
+use crate::recursion::{IterationTable, find_result_table};
 use crate::relation::{
     ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, Operator, Query, Relation, Scan, SortKey,
 };
@@ -183,6 +186,12 @@ impl Binder<'_> {
     fn bind_plan(&mut self, plan: &LogicalPlan) -> Result<Bound> {
         plimsoll_budget::check_budget();
         match plan {
+            LogicalPlan::RecursiveQuery(query) => {
+                self.bind_iteration_table(&*find_result_table(query)?, plan.schema())
+            }
+            LogicalPlan::TableScan(scan) if let Some(table) = IterationTable::from_scan(scan) => {
+                Ok(Bound { order: vec![], ..self.bind_iteration_table(&table, plan.schema())? })
+            }
             LogicalPlan::TableScan(scan) => self.bind_scan(plan, scan),
             LogicalPlan::EmptyRelation(empty) => {
                 let columns = self.add_columns(&empty.schema)?;
@@ -190,7 +199,7 @@ impl Binder<'_> {
                 Ok(Bound::new(Relation::build_values(columns.clone(), rows), columns))
             }
             LogicalPlan::Values(values) => self.bind_values(values),
-            LogicalPlan::Projection(projection) if !unnest::list_expanded_arrays(projection).is_empty() => {
+            LogicalPlan::Projection(projection) if !list_expanded_arrays(projection).is_empty() => {
                 self.bind_unnest(projection)
             }
             LogicalPlan::Projection(projection) => {

@@ -11,7 +11,7 @@ use crate::relation::{ColumnId, Expr, JoinKind, Operator, Relation, SortKey};
 use crate::scalar::{ARRAY_ELEMENT, get_engine_type};
 
 /// Returns the arrays that `projection` expands. If there are any, it has its input's columns, their elements and the position.
-pub(super) fn list_expanded_arrays(projection: &Projection) -> Vec<&logical::Expr> {
+pub fn list_expanded_arrays(projection: &Projection) -> Vec<&logical::Expr> {
     let arrays = projection.expr.iter().filter_map(|expr| match expr {
         logical::Expr::Alias(alias) if let logical::Expr::ScalarFunction(call) = &*alias.expr => {
             call.args.first().filter(|_| call.name() == ARRAY_ELEMENT)

@@ -104,7 +104,7 @@ pub(super) fn convert_expr(expr: Expr, schema: &DFSchema, target: &DataType) -> 
     Ok(if &expr.get_type(schema)? == target { expr } else { build_cast(expr, target) })
 }
 
-pub(super) fn convert_columns(plan: Arc<LogicalPlan>, types: &[DataType]) -> Result<Arc<LogicalPlan>> {
+pub fn convert_columns(plan: Arc<LogicalPlan>, types: &[DataType]) -> Result<Arc<LogicalPlan>> {
     let schema = plan.schema();
     if schema.fields().iter().map(|field| field.data_type()).eq(types) {
         return Ok(plan);

@@ -32,7 +32,8 @@ use std::sync::Arc;
 pub use assignment::{assign_columns, assign_value, build_casting_view, check_assignment};
 pub use call_identity::{CallIdentity, identify_call};
 pub use common_type::{
-    build_values, find_common_id_type, is_column_conversion, type_null_columns, unify_default, unify_plans,
+    build_values, convert_columns, find_common_id_type, is_column_conversion, type_null_columns,
+    unify_default, unify_plans,
 };
 use datafusion::common::DataFusionError;
 use datafusion::execution::SessionStateBuilder;

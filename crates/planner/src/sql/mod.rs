@@ -16,6 +16,7 @@ mod object_ids;
 mod outputs;
 mod parentheses;
 mod query;
+mod recursive_cte;
 mod rewrite;
 mod scope;
 mod select;

@@ -21,6 +21,7 @@ use super::clauses::keeps_ties;
 use super::insertion::InsertionTarget;
 use super::key_forms::KeyForms;
 use super::limits::check_lookup_cost;
+use super::recursive_cte::RecursionInputs;
 use super::scope::{
     Definition, NamedValue, Scope, build_qualifier, build_references, get_depth, is_volatile_plan,
     list_references,
@@ -51,6 +52,9 @@ pub struct Planner<'a> {
     /// Whether some expression planned so far has an [`IdType`](plimsoll_expr::IdType).
     pub has_object_ids: bool,
     volatile_relation_count: usize,
+    /// One for each recursive term that encloses the query being planned.
+    pub working_table_names: Vec<String>,
+    pub recursion_inputs: RecursionInputs,
     /// The table whose columns the next VALUES list is assigned to.
     pub values_target: Option<InsertionTarget>,
 }
@@ -59,7 +63,7 @@ pub struct Planner<'a> {
 #[derive(Default)]
 pub struct Level {
     /// A CTE of WITH RECURSIVE is visible before it has a plan.
-    ctes: Vec<(String, Option<NamedPlan>)>,
+    pub ctes: Vec<(String, Option<NamedPlan>)>,
     /// The plans of the CTEs that contain a parameter of unknown type, in the order of their definitions.
     parameterized_ctes: Vec<Arc<LogicalPlan>>,
     /// The items of FROM that are visible to the clause being planned.
@@ -134,7 +138,7 @@ pub fn mark_repeated(query: NamedPlan) -> LogicalPlan {
 }
 
 /// Returns how often each unqualified name is read as a relation in `query`.
-fn count_relation_names(query: &ast::Query) -> HashMap<String, usize> {
+pub fn count_relation_names(query: &ast::Query) -> HashMap<String, usize> {
     let mut counts = HashMap::new();
     _ = ast::visit_relations(query, |relation| {
         if let [ast::ObjectNamePart::Identifier(name)] = &relation.0[..] {
@@ -155,7 +159,7 @@ fn round_row_count(count: Expr) -> Expr {
     }
 }
 
-fn build_limit(plan: LogicalPlan, offset: Option<Expr>, count: Option<Expr>) -> LogicalPlan {
+pub fn build_limit(plan: LogicalPlan, offset: Option<Expr>, count: Option<Expr>) -> LogicalPlan {
     LogicalPlan::Limit(Limit {
         skip: offset.map(Box::new),
         fetch: count.map(Box::new),
@@ -215,6 +219,8 @@ impl<'a> Planner<'a> {
             has_object_ids: false,
             values_target: None,
             volatile_relation_count: 0,
+            working_table_names: vec![],
+            recursion_inputs: RecursionInputs::default(),
         }
     }
 
@@ -322,11 +328,15 @@ impl<'a> Planner<'a> {
 
     /// Returns the rest of `query`.
     pub fn plan_with_clause(&mut self, mut query: ast::Query) -> Result<ast::Query> {
-        let reference_counts = query.with.as_ref().map(|_| count_relation_names(&query)).unwrap_or_default();
+        if query.with.is_none() {
+            return Ok(query);
+        }
+        self.recursion_inputs.add_query(&query);
+        let reference_counts = count_relation_names(&query);
         query.with.take().map_or(Ok(()), |with| self.plan_ctes(with, &reference_counts)).map(|()| query)
     }
 
-    fn plan_ctes(&mut self, with: ast::With, reference_counts: &HashMap<String, usize>) -> Result<()> {
+    pub fn plan_ctes(&mut self, with: ast::With, reference_counts: &HashMap<String, usize>) -> Result<()> {
         let names: Vec<_> = with.cte_tables.iter().map(|cte| normalize_name(&cte.alias.name)).collect();
         if with.recursive {
             self.get_level().ctes.extend(names.iter().map(|name| (name.clone(), None)));
@@ -336,9 +346,14 @@ impl<'a> Planner<'a> {
                 bail!(DuplicateAlias, "WITH query name \"{name}\" specified more than once");
             }
             let has_parameter = contains_parameter(&cte.query);
-            let mut body = self.plan_query(*cte.query)?;
+            let mut body = if with.recursive {
+                self.plan_recursive_cte(*cte.query, &cte.alias)?
+            } else {
+                self.plan_query(*cte.query)?
+            };
             self.record_column_aliases(Some(&cte.alias), body.names.iter());
             apply_column_aliases(body.names.iter_mut(), &cte.alias)?;
+            body = self.store_recursion_input(name, body)?;
             if cte.materialized == Some(ast::CteAsMaterialized::Materialized) {
                 body.plan = build_limit(body.plan, Some(lit(0)), None);
             }
@@ -358,7 +373,10 @@ impl<'a> Planner<'a> {
         match self.levels.iter().flat_map(|level| &level.ctes).rfind(|cte| cte.0 == name).cloned() {
             None => Ok(None),
             Some((_, None)) => {
-                bail!(Unsupported, "WITH RECURSIVE is not supported: \"{name}\" is read before it is defined")
+                bail!(
+                    Unsupported,
+                    "in WITH RECURSIVE, \"{name}\" can be read only by later queries, and after its own UNION if that has no ORDER BY or LIMIT"
+                )
             }
             Some((_, Some(cte))) => {
                 self.record_outer_references(&cte.outer_references);
@@ -367,7 +385,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn plan_body(&mut self, body: SetExpr, sort_keys: Vec<ast::OrderByExpr>) -> Result<NamedPlan> {
+    pub fn plan_body(&mut self, body: SetExpr, sort_keys: Vec<ast::OrderByExpr>) -> Result<NamedPlan> {
         let rows = match body {
             SetExpr::Select(select) => return self.plan_select(*select, sort_keys),
             SetExpr::Query(query) => self.plan_query(*query)?,
@@ -411,7 +429,7 @@ impl<'a> Planner<'a> {
         Ok(NamedPlan::from_field_names(build_values(rows).map_err(convert_error)?))
     }
 
-    fn plan_set_operation(
+    pub fn plan_set_operation(
         &mut self,
         mut left: NamedPlan,
         operator: SetOperator,

@@ -40,7 +40,7 @@ impl Spellings {
         let visit_scan = |node: &LogicalPlan| {
             plimsoll_budget::check_budget();
             if let LogicalPlan::TableScan(scan) = node
-                && source_as_provider(&scan.source)?.is::<MemTable>()
+                && source_as_provider(&scan.source).is_ok_and(|provider| provider.is::<MemTable>())
             {
                 for field in scan.projected_schema.fields() {
                     self.add_names(field.name(), list_sql_names(field.name()));

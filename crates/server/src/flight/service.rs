@@ -20,6 +20,7 @@ use plimsoll_session::{RowStream, Session};
 use prost::Message;
 use tonic::{Code, Request, Response, Status, Streaming};
 
+use super::authentication::get_client;
 use super::encoding::{convert_parameter_type, decode_parameters, encode_rows, encode_schema};
 use super::metadata::build_metadata;
 use super::statements::{Handle, Notices, build_inline_info, create_interrupt, infer_parameter_types};
@@ -117,9 +118,9 @@ impl FlightServer {
         request: Request<Streaming<HandshakeRequest>>,
     ) -> BoxFuture<'_, Reply<ReplyStream<HandshakeResponse>>> {
         async move {
-            let headers = request.into_parts().0;
+            let (headers, extensions, _) = request.into_parts();
             let token = self
-                .authenticate(&headers)
+                .authenticate(&headers, get_client(&extensions))
                 .await
                 .and_then(|identity| self.service.issue_token(&self.token_key, &identity));
             let token = token.map_err(convert_error)?;
@@ -136,7 +137,7 @@ impl FlightServer {
 
     fn answer_get_flight_info(&self, request: Request<FlightDescriptor>) -> BoxFuture<'_, Reply<FlightInfo>> {
         build_reply(async move {
-            let mut session = self.open_session(request.metadata()).await?;
+            let mut session = self.open_session(request.metadata(), get_client(request.extensions())).await?;
             let command = decode_command(&request.get_ref().cmd)?;
             let info = match find_statement(&command)? {
                 Some(handle) => handle.build_flight_info(&self.service, session).await?,
@@ -154,7 +155,8 @@ impl FlightServer {
 
     fn answer_get_schema(&self, request: Request<FlightDescriptor>) -> BoxFuture<'_, Reply<SchemaResult>> {
         build_reply(async move {
-            let (session, _) = self.open_session(request.metadata()).await?;
+            let (session, _) =
+                self.open_session(request.metadata(), get_client(request.extensions())).await?;
             let command = decode_command(&request.get_ref().cmd)?;
             let schema = match find_statement(&command)? {
                 Some(handle) => handle.describe(&session, &create_interrupt(&session)).await?,
@@ -170,7 +172,7 @@ impl FlightServer {
     fn answer_do_get(&self, request: Request<Ticket>) -> BoxFuture<'_, Reply<ReplyStream<FlightData>>> {
         async move {
             let reply = async {
-                let session = self.open_session(request.metadata()).await?;
+                let session = self.open_session(request.metadata(), get_client(request.extensions())).await?;
                 let Command::TicketStatementQuery(ticket) = decode_command(&request.get_ref().ticket)? else {
                     return Err(build_request_error("the ticket is not a TicketStatementQuery"));
                 };
@@ -197,9 +199,9 @@ impl FlightServer {
         request: Request<Streaming<FlightData>>,
     ) -> BoxFuture<'_, Reply<ReplyStream<PutResult>>> {
         async move {
-            let (headers, _, messages) = request.into_parts();
+            let (headers, extensions, messages) = request.into_parts();
             build_reply(async {
-                let session = self.open_session(&headers).await?;
+                let session = self.open_session(&headers, get_client(&extensions)).await?;
                 let messages = messages.take(MAX_PUT_MESSAGE_COUNT + 1).try_collect();
                 let messages: Vec<FlightData> =
                     messages.await.map_err(|status: Status| match status.code() {
@@ -239,7 +241,8 @@ impl FlightServer {
         request: Request<Action>,
     ) -> BoxFuture<'_, Reply<ReplyStream<arrow_flight::Result>>> {
         build_reply(async move {
-            let (session, _) = self.open_session(request.metadata()).await?;
+            let (session, _) =
+                self.open_session(request.metadata(), get_client(request.extensions())).await?;
             let action = request.get_ref();
             let result = match action.r#type.as_str() {
                 CREATE_ACTION => Some(prepare_statement(&session, &action.body).await?),

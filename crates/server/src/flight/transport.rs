@@ -20,7 +20,7 @@ use http_body_util::StreamBody;
 use hyper::body::Frame;
 use parking_lot::Mutex;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_session::{Interrupt, SendingGuard};
+use plimsoll_session::{Client, Interrupt, SendingGuard};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
@@ -142,13 +142,21 @@ pub fn accept_connections(
         (listener, Arc::new(Semaphore::new(max_count))),
         move |(mut listener, permits)| async move {
             loop {
-                let (socket, _) = Listener::accept(&mut listener).await;
+                let (socket, address) = Listener::accept(&mut listener).await;
                 match permits.clone().try_acquire_owned() {
                     Ok(_permit) => {
                         _ = socket.set_nodelay(true);
                         _ = SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE);
                         let monitor = PeerMonitor::new(socket.as_raw_fd());
-                        return Some((Ok(Connection { socket, monitor, _permit }), (listener, permits)));
+                        return Some((
+                            Ok(Connection {
+                                socket,
+                                monitor,
+                                client: Client::new("flight", address),
+                                _permit,
+                            }),
+                            (listener, permits),
+                        ));
                     }
                     Err(_) => tracing::warn!("refused a Flight SQL connection: {max_count} are open"),
                 }
@@ -160,13 +168,16 @@ pub fn accept_connections(
 pub struct Connection {
     socket: TcpStream,
     monitor: PeerMonitor,
+    client: Client,
     _permit: OwnedSemaphorePermit,
 }
 
 impl Connected for Connection {
-    type ConnectInfo = ();
+    type ConnectInfo = Client;
 
-    fn connect_info(&self) {}
+    fn connect_info(&self) -> Client {
+        self.client
+    }
 }
 
 impl AsyncRead for Connection {

@@ -1,14 +1,16 @@
 //! Authentication, and the defences against other sites that are open in the user's browser.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use plimsoll_session::Service;
+use parking_lot::Mutex;
+use plimsoll_session::{Client, Service};
 
 use crate::credentials::Credentials;
 
@@ -20,8 +22,25 @@ const RESPONSE_HEADERS: [(HeaderName, &str); 3] = [
     (header::CACHE_CONTROL, "no-store"),
 ];
 
+/// One connection. Each of its requests has a password, and only a change of user counts as a login.
+pub struct Peer {
+    client: Client,
+    user_name: Mutex<Option<String>>,
+}
+
+impl Peer {
+    pub fn new(address: SocketAddr) -> Arc<Self> {
+        Arc::new(Self { client: Client::new("http", address), user_name: Mutex::default() })
+    }
+}
+
 /// Adds the client's `Identity` to the request's extensions, or refuses the request.
-pub async fn check_access(State(service): State<Arc<Service>>, mut request: Request, next: Next) -> Response {
+pub async fn check_access(
+    State(service): State<Arc<Service>>,
+    Extension(peer): Extension<Arc<Peer>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
     let headers = request.headers();
     if !request.method().is_safe() && !headers.contains_key(REQUEST_HEADER) {
         return (StatusCode::FORBIDDEN, format!("this request needs the header {REQUEST_HEADER}"))
@@ -37,7 +56,13 @@ pub async fn check_access(State(service): State<Arc<Service>>, mut request: Requ
             return (StatusCode::FORBIDDEN, message).into_response();
         }
         (None, Some(Credentials::Password { user_name, password })) => {
-            match service.authenticate(&user_name, &password).await {
+            let outcome = service.authenticate(&user_name, &password).await;
+            if outcome.is_err()
+                || peer.user_name.lock().replace(user_name.clone()).as_ref() != Some(&user_name)
+            {
+                service.record_login(peer.client, &user_name, outcome.as_ref().err());
+            }
+            match outcome {
                 Ok(identity) => identity,
                 Err(error) => return build_challenge(error.message),
             }

@@ -128,8 +128,8 @@ impl StartedServer {
             tokio::select! {
                 never = &mut sampling => return never,
                 Some(_) = connections.join_next() => {}
-                (stream, _) = Listener::accept(&mut listener), if connections.len() < max_connection_count => {
-                    let router = router.clone();
+                (stream, address) = Listener::accept(&mut listener), if connections.len() < max_connection_count => {
+                    let router = router.clone().layer(Extension(access::Peer::new(address)));
                     let tls = tls.as_ref().map(|source| source.borrow().build_acceptor("http/1.1"));
                     connections.spawn(async move {
                         let Some(tls) = tls else { return serve_connection(stream, router).await };

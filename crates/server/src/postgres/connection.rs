@@ -12,7 +12,8 @@ use plimsoll_budget::Charge;
 use plimsoll_pgformat::Parameter;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use plimsoll_session::{
-    Interrupt, Notice, Response, Session, Statement, TransactionScope, TransactionStatus, run_with_observer,
+    Client, Interrupt, Notice, Response, Session, Statement, TransactionScope, TransactionStatus,
+    run_with_observer,
 };
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -80,10 +81,10 @@ pub async fn run_while_connected<T>(
 }
 
 impl Connection {
-    pub fn new(login: Login, reader: Reader, writer: Writer) -> Self {
+    pub fn new(login: Login, client: Client, reader: Reader, writer: Writer) -> Self {
         let Login { registration, identity, settings, database_name } = login;
         let (mut session, notices) = Session::new(registration.server.service.clone(), identity, settings);
-        session.backend_pid = registration.backend_pid;
+        (session.backend_pid, session.client) = (registration.backend_pid, Some(client));
         session.database_name = database_name.unwrap_or(session.database_name);
         let (statements, portals, reported_settings) = Default::default();
         Self {
@@ -161,7 +162,7 @@ impl Connection {
                 }
             }
             // A cancellation lasts until the request's `Sync`, but the timeout excludes waits for the client.
-            let timeout = self.session.get_settings().get_statement_timeout();
+            let timeout = self.session.refresh_statement_timeout();
             if self.phase == Phase::Idle || is_paused {
                 self.interrupt = self.registration.start_request(timeout);
             } else if is_waiting {

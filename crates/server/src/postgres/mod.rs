@@ -150,6 +150,7 @@ impl PostgresServer {
         if backends.len() >= self.limits.session_count {
             return Err(self.limits.build_session_error());
         }
+        self.service.check_connection_limits(identity, backends.values().map(|backend| &backend.identity))?;
         let (mut backend_pid, secret) = (0, rand::random());
         while backend_pid == 0 || backends.contains_key(&backend_pid) {
             backend_pid = rand::random_range(1..i32::MAX);

@@ -16,9 +16,8 @@ use pgwire::messages::startup::{
     SecretKey, Startup,
 };
 use pgwire::tokio::server::negotiate_tls;
-use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
-use plimsoll_session::{Identity, SCRAM_ITERATION_COUNT, Settings};
+use plimsoll_session::{Client, Identity, SCRAM_ITERATION_COUNT, Settings};
 use plimsoll_store::Role;
 use socket2::SockRef;
 use tokio::net::TcpStream;
@@ -38,7 +37,7 @@ const PROTOCOL_VERSION_3_0: i32 = 3 << 16;
 pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Option<()> {
     let deadline = Instant::now() + STARTUP_TIMEOUT;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE).ok()?;
-    let descriptor = socket.as_raw_fd();
+    let (descriptor, client) = (socket.as_raw_fd(), Client::new("postgresql", socket.peer_addr().ok()?));
     let certificate = server.certificates.as_ref().map(|source| source.borrow().clone());
     let acceptor = certificate.as_ref().map(|certificate| certificate.build_acceptor("postgresql"));
     let negotiation = timeout_at(deadline, negotiate_tls::<()>(socket, acceptor));
@@ -53,11 +52,11 @@ pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Opt
     let (is_secure, parts) = (framed.is_secure(), framed.into_parts());
     let (mut reader, mut writer) =
         split_socket(parts.io, descriptor, parts.read_buf, &server.service.create_account());
-    let mut handshake = Handshake { server: &server, reader: &mut reader, writer: &mut writer };
+    let mut handshake = Handshake { server: &server, client, reader: &mut reader, writer: &mut writer };
     match timeout_at(deadline, handshake.log_in(certificate.as_deref().filter(|_| is_secure))).await.ok()? {
         Ok(Some(login)) => {
             reader.set_authenticated();
-            Connection::new(login, reader, writer).run().await;
+            Connection::new(login, client, reader, writer).run().await;
         }
         outcome => writer.close(outcome.map(drop)).await,
     }
@@ -73,6 +72,7 @@ pub(super) struct Login {
 
 struct Handshake<'a> {
     server: &'a Arc<PostgresServer>,
+    client: Client,
     reader: &'a mut Reader,
     writer: &'a mut Writer,
 }
@@ -90,10 +90,20 @@ impl Handshake<'_> {
             _ => bail!(ProtocolViolation, "expected a start-up message"),
         };
         self.check_not_draining()?;
+        let outcome = self.start_session(&startup, certificate).await;
+        // psql disconnects when it is asked for a password, and connects again once its user has typed one.
+        if !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::ConnectionFailure) {
+            let user_name = startup.parameters.get("user").map_or("", String::as_str);
+            self.server.service.record_login(self.client, user_name, outcome.as_ref().err());
+        }
+        outcome.map(Some)
+    }
+
+    async fn start_session(&mut self, startup: &Startup, certificate: Option<&Certificate>) -> Result<Login> {
         if self.server.is_tls_required && certificate.is_none() {
             bail!(InvalidAuthorization, "this server requires TLS; connect with sslmode=require or stricter");
         }
-        self.negotiate_version(&startup)?;
+        self.negotiate_version(startup)?;
         let user_name =
             startup.parameters.get("user").filter(|name| (1..=MAX_USER_NAME_BYTES).contains(&name.len()));
         let user_name = user_name.ok_or_else(|| {
@@ -104,7 +114,8 @@ impl Handshake<'_> {
             None => self.authenticate(user_name, certificate).await?,
         };
         self.check_not_draining()?;
-        let settings = build_settings(self.server.service.get_user_priority(user_name), &startup.parameters)?;
+        let settings = apply_parameters(self.server.service.build_settings(&identity)?, &startup.parameters)?;
+        self.server.service.check_role_setting(&identity, &settings)?;
         let registration = self.server.register_session(&identity)?;
         self.writer.queue_message(Authentication::Ok)?;
         let is_superuser = if identity.role == Role::Administrator { "on" } else { "off" };
@@ -116,7 +127,7 @@ impl Handshake<'_> {
             SecretKey::I32(registration.secret),
         ))?;
         let database_name = startup.parameters.get("database").filter(|name| !name.is_empty()).cloned();
-        Ok(Some(Login { registration, identity, settings, database_name }))
+        Ok(Login { registration, identity, settings, database_name })
     }
 
     /// This SQLSTATE, unlike a closed connection, makes libpq try its next host. `pg_isready` sees it only if it
@@ -183,8 +194,7 @@ impl Handshake<'_> {
 }
 
 /// Applies the `-c name=value` arguments in `options`, and then the start-up parameters, which override them.
-fn build_settings(user_priority: UserPriority, parameters: &BTreeMap<String, String>) -> Result<Settings> {
-    let mut settings = Settings::new(user_priority);
+fn apply_parameters(mut settings: Settings, parameters: &BTreeMap<String, String>) -> Result<Settings> {
     let options = parameters.get("options").map_or(String::new(), |text| text.replace("\\ ", "\0"));
     for argument in options.split_whitespace().filter(|&argument| argument != "-c") {
         let assignment = argument.strip_prefix("-c").or(argument.strip_prefix("--")).unwrap_or(argument);
@@ -195,7 +205,7 @@ fn build_settings(user_priority: UserPriority, parameters: &BTreeMap<String, Str
     }
     for (name, value) in parameters {
         let is_off = ["false", "off", "no", "0"].contains(&value.to_lowercase().as_str());
-        if ["role", "session_authorization"].contains(&name.as_str()) || name == "replication" && !is_off {
+        if name == "session_authorization" || name == "replication" && !is_off {
             bail!(Unsupported, "start-up parameter {name}={value} is not supported");
         }
         match settings.set_value(name, value) {

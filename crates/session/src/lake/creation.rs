@@ -6,9 +6,10 @@ use datafusion::logical_expr::LogicalPlan;
 use plimsoll_expr::SqlType;
 use plimsoll_planner::UNLIMITED_LENGTH;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_store::Definition;
+use plimsoll_store::{Definition, Privileges};
 use plimsoll_table::{DeltaTable, NewColumn, NewTable, PartitionTransform};
 
+use crate::access::Object;
 use crate::command::{ColumnDeclaration, Command, NewRelation};
 use crate::parser::table_properties::TableProperties;
 use crate::query::Execution;
@@ -69,11 +70,15 @@ impl Execution<'_> {
         let row_count = if self.session.service.iceberg_schemas.get_writable_catalog().is_some()
             && let Some(schema_name) = namespace.find_iceberg_creation_schema(&target.name).await?
         {
+            self.session.check_lake_writer().await?;
+            let schema = Object::from_schema_name(&namespace.catalog, schema_name);
+            namespace.rights.require_privileges(&namespace.catalog, &schema, Privileges::CREATE)?;
             self.create_iceberg_table(schema_name, target, command).await?
         } else if *properties == TableProperties::default() {
             return Ok(None);
         } else {
             namespace.check_writable_schema(&target.name).await?;
+            self.session.check_lake_writer().await?;
             match (properties.format.as_deref(), &properties.location) {
                 (Some("delta"), _) => self.create_delta_table(target, command).await?,
                 (Some("parquet"), Some(location)) => {
@@ -124,6 +129,9 @@ impl Execution<'_> {
         let (columns, plan) = match command {
             Command::CreateTable { query, has_data, .. } => {
                 let plan = self.plan_logically(query).await?;
+                if *has_data {
+                    self.check_unrestricted_source()?;
+                }
                 (self.list_result_columns(&plan, &target.column_names).await?, has_data.then_some(plan))
             }
             Command::CreateEmptyTable { columns, .. } => (self.list_declared_columns(columns).await?, None),

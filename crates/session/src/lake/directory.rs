@@ -88,6 +88,8 @@ impl Execution<'_> {
     ) -> Result<String> {
         self.session.check_lake_transaction()?;
         let (url, plan) = (self.resolve_new_directory(location).await?, self.plan_logically(query).await?);
+        self.session.check_lake_writer().await?;
+        self.check_unrestricted_source()?;
         let partitioning =
             Vec::from_iter(partition_names.iter().map(|name| (name.clone(), PartitionTransform::Identity)));
         let table = define_table(self.list_result_columns(&plan, &[]).await?, &partitioning)?;

@@ -3,12 +3,14 @@
 //! A catalog has no owners that mean users of this cluster, so a new table records its creator in two properties.
 
 use std::collections::HashMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use plimsoll_protocol::{Result, bail};
-use plimsoll_store::Role;
+use plimsoll_store::{Owner, RoleId};
 use plimsoll_table::IcebergTable;
 
 use crate::Session;
+use crate::query::Execution;
 
 const OWNER_PROPERTY: &str = "plimsoll.owner";
 /// Distinguishes the owner from a later user of the same name.
@@ -17,7 +19,11 @@ const OWNER_TIME_PROPERTY: &str = "plimsoll.owner-created-at";
 impl Session {
     /// The user may have changed since the statement began.
     pub(super) async fn check_lake_writer(&self) -> Result<()> {
-        self.read_current_identity().await?.require_role(Role::Writer, "this statement")
+        let identity = self.read_current_identity().await?;
+        if !identity.get_rights(&self.get_cached_catalog()).has_role(&Owner::Role(RoleId::WRITER)) {
+            bail!(PermissionDenied, "permission denied: a write outside the store needs the level writer");
+        }
+        Ok(())
     }
 
     pub(super) fn build_owner_properties(&self) -> HashMap<String, String> {
@@ -28,8 +34,21 @@ impl Session {
     pub(super) fn check_iceberg_owner(&self, name: &str, table: &IcebergTable) -> Result<()> {
         let is_owner =
             self.build_owner_properties().iter().all(|(key, value)| table.get_property(key) == Some(value));
-        if !is_owner && self.identity.role != Role::Administrator {
+        if !is_owner && !self.identity.get_rights(&self.get_cached_catalog()).is_administrator {
             bail!(PermissionDenied, "must have created Iceberg table \"{name}\", or be an administrator");
+        }
+        Ok(())
+    }
+}
+
+impl Execution<'_> {
+    /// New files outside the store have the default privileges, which cannot change in the same commit.
+    pub(super) fn check_unrestricted_source(&self) -> Result<()> {
+        if self.resolver.has_read_restricted.load(Relaxed) {
+            bail!(
+                PermissionDenied,
+                "permission denied: every reader could read these restricted rows; create an empty table, revoke its privileges, and INSERT them"
+            );
         }
         Ok(())
     }

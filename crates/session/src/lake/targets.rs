@@ -5,7 +5,7 @@ use plimsoll_store::{Column, Definition, RelationId, RelationKey};
 use plimsoll_table::{DeltaTable, IcebergTable, LakeWrite, WriteColumn};
 
 use crate::Session;
-use crate::command::TargetName;
+use crate::command::{Insertion, TargetName};
 use crate::definition::get_owned_relation;
 use crate::managed_table::find_column_type;
 use crate::namespace::{Namespace, RelationName};
@@ -81,6 +81,9 @@ impl Session {
         } else {
             return Ok(None);
         };
+        self.check_lake_writer().await?;
+        let schema_name = namespace.resolve_schema_name(&name.table).await?;
+        self.audit.relation_names.lock().insert(format!("{schema_name}.{}", name.table.name));
         let convert_column = |(column, id): (&WriteColumn, u32)| {
             let sql_type = find_column_type(&column.sql_type.get_physical_type())?;
             Ok(Column { default_sql: column.default_sql.clone(), ..Column::new(id, &column.name, sql_type) })
@@ -96,11 +99,12 @@ impl Session {
     pub(crate) async fn describe_target(
         &self,
         resolver: &Resolver<'_>,
-        name: &TargetName,
+        insertion: &Insertion,
     ) -> Result<WriteTarget> {
+        let name = &insertion.target;
         match Box::pin(self.prepare_lake_append(resolver, name)).await? {
             Some((_, target)) => Ok(target),
-            None => self.resolve_target(resolver, name).await,
+            None => self.resolve_target(resolver, name, insertion.get_privileges()).await,
         }
     }
 }

@@ -12,10 +12,11 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_storage::{get_path, is_local, run_file_access};
-use plimsoll_store::{Definition, Overlap, Role};
+use plimsoll_store::{Definition, Overlap, Privileges};
 
 use super::Locations;
 use super::link_search::{LinkTargets, SearchStep, StepOutcome, find_mount, format_file_url};
+use crate::access::Object;
 use crate::namespace::Namespace;
 use crate::{Identity, Session};
 
@@ -49,7 +50,7 @@ impl Session {
     pub(crate) async fn resolve_table_location(&self, location: &str) -> Result<String> {
         let locations = &self.service.locations;
         let url = locations.resolve_readable(location).await?;
-        if self.identity.role != Role::Administrator {
+        if !self.identity.get_rights(&self.get_cached_catalog()).is_administrator {
             let path = locations.store_boundary.canonicalize_location(&url).await?;
             let guard = Export {
                 start_time: Instant::now(),
@@ -74,10 +75,9 @@ impl Session {
         locations.rebase_on_store(url).await
     }
 
-    /// Returns the URL of `location`. Fails if a file there would change a table that the user does not own.
+    /// Returns the URL of `location`. Fails unless the role may write there, and owns each table that the file would change.
     pub(crate) async fn resolve_export(&self, location: &str) -> Result<String> {
         let identity = self.read_current_identity().await?;
-        identity.require_role(Role::Writer, "this statement")?;
         let url = self.service.locations.resolve_writable(location).await?;
         self.check_affected_tables(&identity, &url).await.map(|()| url)
     }
@@ -87,7 +87,9 @@ impl Session {
         let locations = &self.service.locations;
         let url = locations.resolve_writable_table(location).await?;
         // The table would stop the writes of all other users.
-        if self.identity.role != Role::Administrator && locations.writable_tables.contains(&url) {
+        if !self.identity.get_rights(&self.get_cached_catalog()).is_administrator
+            && locations.writable_tables.contains(&url)
+        {
             bail!(
                 PermissionDenied,
                 "all writers share --writable-location {url}: use a subdirectory, or be an administrator"
@@ -97,12 +99,16 @@ impl Session {
         self.check_affected_tables(&self.identity, &url).await.map(|()| url)
     }
 
-    /// Fails if a write at `url` would change a table that `identity` does not own.
+    /// Fails if `identity` lacks `WRITE` on `url`, or does not own a table that a write there would change.
     pub(crate) async fn check_affected_tables(&self, identity: &Identity, url: &str) -> Result<()> {
         let locations = &self.service.locations;
-        if identity.role == Role::Administrator {
+        let catalog = self.get_cached_catalog();
+        let rights = identity.get_rights(&catalog);
+        if rights.is_administrator {
             return Ok(());
         }
+        let object = Object::from_location(&locations.find_acl_path(url).await?);
+        rights.require_privileges(&catalog, &object, Privileges::WRITE)?;
         let paths = [locations.store_boundary.canonicalize_location(url).await?, url.into()];
         let (export, namespace) =
             (Export { start_time: Instant::now(), locations, url, paths }, self.read_namespace().await?);
@@ -110,7 +116,7 @@ impl Session {
         let mut tables = export.list_protected_data_tables(&namespace).await?;
         for (key, relation) in namespace.catalog.list_relations() {
             let Definition::External { location, .. } = &relation.definition else { continue };
-            if !identity.may_access(namespace.catalog.get_owner_name(&relation.owner)) {
+            if !rights.has_role(&relation.owner) {
                 tables.push((key.name, location.clone()));
             }
         }

@@ -81,12 +81,15 @@ fn take_setting_phrase(tokens: &mut Tokens) -> Option<&'static str> {
         ("time zone", "timezone"),
         ("names", "client_encoding"),
         ("schema", "search_path"),
+        ("role to", "role"),
+        ("role =", "role"),
+        ("role", "role"),
         ("transaction isolation level", "transaction_isolation"),
     ];
     phrases.into_iter().find(|(phrase, _)| tokens.take_words(phrase)).map(|(_, name)| name)
 }
 
-fn parse_setting_name(tokens: &mut Tokens) -> Result<String> {
+pub fn parse_setting_name(tokens: &mut Tokens) -> Result<String> {
     take_setting_phrase(tokens)
         .map_or_else(|| Ok(tokens.parse_qualified_name()?.join(".")), |name| Ok(name.into()))
 }
@@ -117,6 +120,11 @@ fn parse_set(tokens: &mut Tokens) -> Result<Command> {
         return Ok(Command::Set { assignments, is_local });
     }
     let is_local = tokens.take_any(&["local", "session"]) == Some("local");
+    Ok(Command::Set { assignments: vec![parse_assignment(tokens)?], is_local })
+}
+
+/// Returns the name of a setting and its value, which is `None` for the default.
+pub fn parse_assignment(tokens: &mut Tokens) -> Result<(String, Option<String>)> {
     let name = match take_setting_phrase(tokens) {
         Some(name) => name.into(),
         None => {
@@ -131,7 +139,7 @@ fn parse_set(tokens: &mut Tokens) -> Result<Command> {
         }
         false => Some(tokens.parse_separated(",", Tokens::parse_value)?.join(", ")),
     };
-    Ok(Command::Set { assignments: vec![(name, value)], is_local })
+    Ok((name, value))
 }
 
 /// Returns the modes as assignments to the settings whose names start with `prefix`.

@@ -1,33 +1,23 @@
 //! Statements that change the catalog.
 
-use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::{Role, TEMPORARY_SCHEMA};
+use plimsoll_store::TEMPORARY_SCHEMA;
 
+use super::access::parse_role_name;
 use super::table_properties::parse_table_properties;
 use super::tables::{parse_alteration, parse_column_declaration, parse_external_column};
 use super::tokens::Tokens;
 use super::{check_not_repeated, parse_query};
-use crate::command::{AlterRelation, Command, DropRelations, NewRelation, UserCommand};
+use crate::access::RoleName;
+use crate::command::{AlterRelation, Command, DropRelations, NewRelation};
 use crate::namespace::RelationName;
 
 pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
-    let verbs = [
-        "create user",
-        "alter user",
-        "drop user",
-        "drop table",
-        "drop view",
-        "create schema",
-        "drop schema",
-        "alter table",
-        "alter view",
-        "create",
-    ];
+    let verbs =
+        ["drop table", "drop view", "create schema", "drop schema", "alter table", "alter view", "create"];
     let Some(verb) = tokens.take_any(&verbs) else { return Ok(None) };
     Ok(Some(match verb {
         "create" => return parse_create(tokens),
-        "create user" | "alter user" => Command::User(parse_user(tokens, verb == "create user")?),
         "create schema" => parse_create_schema(tokens)?,
         "drop schema" => Command::DropSchemas {
             if_exists: tokens.take_words("if exists"),
@@ -40,10 +30,6 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
             name: parse_table_name(tokens)?,
             alteration: parse_alteration(tokens, verb)?,
         }),
-        "drop user" => {
-            let if_exists = tokens.take_words("if exists");
-            Command::User(UserCommand::Drop { name: tokens.parse_identifier()?, if_exists })
-        }
         _ => Command::Drop(DropRelations {
             is_view: verb == "drop view",
             if_exists: tokens.take_words("if exists"),
@@ -74,11 +60,13 @@ pub fn refuse_clause(tokens: &mut Tokens, verb: &str) -> Error {
 
 fn parse_create_schema(tokens: &mut Tokens) -> Result<Command> {
     let if_not_exists = tokens.take_words("if not exists");
-    let name = if tokens.starts_with("authorization") { String::new() } else { tokens.parse_identifier()? };
-    if ["authorization", "create", "grant"].iter().any(|word| tokens.starts_with(word)) {
+    let name = (!tokens.starts_with("authorization")).then(|| tokens.parse_identifier()).transpose()?;
+    let owner =
+        if tokens.take_words("authorization") { parse_role_name(tokens)? } else { RoleName::CurrentRole };
+    if ["create", "grant"].iter().any(|word| tokens.starts_with(word)) {
         return Err(refuse_clause(tokens, "create schema"));
     }
-    Ok(Command::CreateSchema { name, if_not_exists })
+    Ok(Command::CreateSchema { name, owner, if_not_exists })
 }
 
 fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {
@@ -177,48 +165,4 @@ fn parse_external_table(tokens: &mut Tokens, target: NewRelation) -> Result<Comm
     }
     let location = location.ok_or_else(|| tokens.build_error("LOCATION"))?;
     Ok(Command::CreateExternalTable { target, location, columns, has_column_list, untyped_names })
-}
-
-fn parse_user(tokens: &mut Tokens, is_new: bool) -> Result<UserCommand> {
-    let (name, mut password, mut role, mut priority) = (tokens.parse_identifier()?, None, None, None);
-    tokens.take_words("with");
-    while let Some(clause) =
-        tokens.take_any(&["password", "role", "priority", "set priority", "reset priority"])
-    {
-        match clause {
-            "password" => check_not_repeated(clause, password.replace(tokens.parse_string()?))?,
-            "reset priority" => check_not_repeated("priority", priority.replace(UserPriority::default()))?,
-            "priority" | "set priority" => {
-                check_not_repeated("priority", priority.replace(parse_priority(tokens)?))?
-            }
-            _ => {
-                let new_role = match tokens.take_any(&["reader", "writer", "administrator"]) {
-                    Some("reader") => Role::Reader,
-                    Some("writer") => Role::Writer,
-                    Some(_) => Role::Administrator,
-                    None => return Err(tokens.build_error("reader, writer or administrator")),
-                };
-                check_not_repeated(clause, role.replace(new_role))?
-            }
-        }
-    }
-    if password.as_deref().is_some_and(is_password_verifier) {
-        bail!(
-            Unsupported,
-            "a SCRAM or MD5 verifier is not supported as a PASSWORD; give the password itself"
-        );
-    }
-    Ok(UserCommand::Set { name, is_new, password, role, priority })
-}
-
-/// Returns whether PostgreSQL would take `text` for the hash of a password.
-fn is_password_verifier(text: &str) -> bool {
-    let is_md5_digest =
-        |digest: &str| digest.len() == 32 && digest.bytes().all(|byte| byte.is_ascii_hexdigit());
-    text.starts_with("SCRAM-SHA-256$") || text.strip_prefix("md5").is_some_and(is_md5_digest)
-}
-
-fn parse_priority(tokens: &mut Tokens) -> Result<UserPriority> {
-    tokens.take_any(&["=", "to"]);
-    if tokens.take_words("default") { Ok(UserPriority::default()) } else { tokens.parse_value()?.parse() }
 }

@@ -1,10 +1,12 @@
 //! SQL text to [`Statement`]s. The planner parses each query, and this module what surrounds it.
 
+mod access;
 mod control;
 mod copy;
 mod definition;
 mod index;
 pub mod insertion;
+mod roles;
 mod row_changes;
 mod setting_calls;
 pub mod spelling;
@@ -37,6 +39,7 @@ impl Session {
     pub async fn parse_statements(&self, sql: &str) -> Result<(Vec<Statement>, Charge)> {
         let (mut charge, budget) =
             (self.account.charge_bytes(sql.len())?, PlanningBudget::new(&self.service.memory.statements));
+        self.audit.relation_names.lock().clear();
         let text = Arc::<str>::from(sql);
         // The task must not free `text`, which would be subtracted from the size of the statements.
         let task_text = text.clone();
@@ -55,20 +58,18 @@ impl Session {
                 .iter()
                 .any(|keyword| word.eq_ignore_ascii_case(keyword))
         };
-        if error.kind != ErrorKind::Syntax || words.any(is_user_keyword) {
-            return;
+        if words.any(is_user_keyword) {
+            return self.record_refusal(None, error);
         }
-        match sql
-            .find(QUOTE_CHARACTERS)
-            .into_iter()
-            .chain(find_unknown_arguments(sql))
-            .chain(find_unseparated_statement(sql))
-            .min()
-        {
+        let lengths =
+            [sql.find(QUOTE_CHARACTERS), find_unknown_arguments(sql), find_unseparated_statement(sql)];
+        let truncated_sql =
+            lengths.into_iter().flatten().min().map(|length| format!("{}...", &sql[..length]));
+        self.record_refusal(Some(truncated_sql.as_deref().unwrap_or(sql)), error);
+        match truncated_sql {
+            _ if error.kind != ErrorKind::Syntax => {}
             // The message can repeat a literal.
-            Some(length) => {
-                self.record_failure(&format!("{}...", &sql[..length]), &error!(Syntax, "syntax error"))
-            }
+            Some(truncated_sql) => self.record_failure(&truncated_sql, &error!(Syntax, "syntax error")),
             None => self.record_failure(sql, error),
         }
     }
@@ -206,6 +207,8 @@ fn check_not_repeated<T>(option_name: &str, previous_value: Option<T>) -> Result
 fn parse_command(tokens: &mut Tokens) -> Result<Command> {
     for parse in [
         control::parse_command,
+        roles::parse_command,
+        access::parse_command,
         definition::parse_command,
         tables::parse_command,
         insertion::parse_command,

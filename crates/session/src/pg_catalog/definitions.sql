@@ -1,12 +1,13 @@
 -- PostgreSQL's catalog, as far as clients read it, in terms of the schema `system`.
--- A table here is always empty. A function is a macro over its arguments $1, $2, ...
+-- A table here is always empty. A function is a macro over its arguments $1, $2, ... One whose name ends in /N
+-- is for the calls with N arguments.
 
 CREATE VIEW pg_catalog.pg_namespace AS
-SELECT oid, nspname, nspowner, NULL::text[] AS nspacl
+SELECT oid, nspname, nspowner, acl::text[] AS nspacl
 FROM (
-    SELECT schema_id, name, owner_id FROM system.schemas
-    UNION ALL VALUES (11, 'pg_catalog', 10), (13000, 'information_schema', 10)
-) AS n (oid, nspname, nspowner);
+    SELECT schema_id, name, owner_id, acl FROM system.schemas
+    UNION ALL VALUES (11, 'pg_catalog', 10, NULL), (13000, 'information_schema', 10, NULL)
+) AS n (oid, nspname, nspowner, acl);
 
 -- ADBC lists only the schemas of the database with the name under which it has connected.
 CREATE VIEW pg_catalog.pg_database AS
@@ -19,19 +20,26 @@ WHERE oid = 1 OR datname <> current_database();
 CREATE VIEW pg_catalog.pg_tablespace AS SELECT 1663 AS oid, 'pg_default' AS spcname, 10 AS spcowner;
 
 CREATE VIEW pg_catalog.pg_roles AS
-SELECT max(oid) AS oid, rolname, false AS rolsuper, true AS rolinherit, false AS rolcreaterole,
-    false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
-    NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls
-FROM (
-    SELECT owner_id AS oid, owner AS rolname FROM system.relations
-    UNION ALL SELECT owner_id, owner FROM system.schemas
-    UNION ALL VALUES (9, current_user), (10, 'plimsoll')
-) AS roles
-GROUP BY rolname;
+SELECT role_id AS oid, name AS rolname, is_administrator AS rolsuper, inherits AS rolinherit, false AS rolcreaterole,
+    false AS rolcreatedb, can_login AS rolcanlogin, false AS rolreplication, connection_limit AS rolconnlimit,
+    NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls, settings::text[] AS rolconfig
+FROM system.roles;
+
+CREATE VIEW pg_catalog.pg_auth_members AS
+SELECT role_id AS roleid, member_id AS member, 10 AS grantor, has_admin_option AS admin_option
+FROM system.memberships WHERE is_direct;
+
+CREATE VIEW pg_catalog.pg_db_role_setting AS
+SELECT 0 AS setdatabase, role_id AS setrole, settings::text[] AS setconfig FROM system.roles WHERE settings IS NOT NULL;
+
+CREATE VIEW pg_catalog.pg_default_acl AS
+SELECT 0 AS oid, owner_id AS defaclrole, schema_id AS defaclnamespace,
+    CASE object_kind WHEN 'schema' THEN 'n' ELSE 'r' END AS defaclobjtype, acl::text[] AS defaclacl
+FROM system.default_privileges;
 
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper
-FROM pg_catalog.pg_roles;
+FROM pg_catalog.pg_roles WHERE rolcanlogin;
 
 CREATE VIEW pg_catalog.pg_settings AS SELECT name, setting FROM system.settings;
 
@@ -42,7 +50,7 @@ SELECT relation_id AS oid, name AS relname, schema_id AS relnamespace, 0 AS relt
     CASE schema_name WHEN 'pg_temp' THEN 't' ELSE 'p' END AS relpersistence,
     CASE kind WHEN 'view' THEN 'v' ELSE 'r' END::"char" AS relkind, 0::smallint AS relchecks, false AS relhasrules,
     false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
-    true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL::text[] AS relacl,
+    true AS relispopulated, 'd' AS relreplident, false AS relispartition, acl::text[] AS relacl,
     NULL::text[] AS reloptions, NULL::text AS relpartbound
 FROM (SELECT * FROM system.relations UNION ALL SELECT * FROM system.builtin_relations) AS relations;
 
@@ -105,7 +113,6 @@ SELECT relation_id AS objoid, id AS classoid, ordinal_position AS objsubid, comm
 FROM system.comments, pg_catalog."$catalog_relations" WHERE name = 'pg_class';
 
 CREATE TABLE pg_catalog.pg_am (oid int, amname text, amtype text);
-CREATE TABLE pg_catalog.pg_auth_members (roleid int, member int);
 CREATE TABLE pg_catalog.pg_collation (oid int, collname text, collnamespace int);
 CREATE TABLE pg_catalog.pg_constraint (
     oid int, conname text, connamespace int, contype text, conrelid int, contypid int, conindid int,
@@ -135,19 +142,19 @@ CREATE TABLE pg_catalog.pg_trigger (oid int, tgrelid int, tgname text);
 
 CREATE VIEW information_schema.schemata AS
 SELECT current_database() AS catalog_name, nspname AS schema_name, coalesce(owner, 'plimsoll') AS schema_owner
-FROM pg_catalog.pg_namespace LEFT JOIN system.schemas ON schema_id = oid;
+FROM pg_catalog.pg_namespace LEFT JOIN system.schemas ON schema_id = oid WHERE is_accessible IS NOT FALSE;
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
     CASE WHEN kind = 'view' THEN 'VIEW' WHEN schema_name = 'pg_temp' THEN 'LOCAL TEMPORARY' ELSE 'BASE TABLE' END
         AS table_type,
     CASE kind WHEN 'table' THEN 'YES' ELSE 'NO' END AS is_insertable_into
-FROM system.relations;
+FROM system.relations WHERE is_accessible;
 
 CREATE VIEW information_schema.views AS
-SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
+SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
     definition AS view_definition, 'NO' AS is_updatable
-FROM pg_catalog.pg_views;
+FROM system.relations WHERE kind = 'view' AND is_accessible;
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, r.name AS table_name,
@@ -165,8 +172,36 @@ SELECT current_database() AS table_catalog, schema_name AS table_schema, r.name 
     NULL::text AS collation_name, NULL::text AS domain_name, 'pg_catalog' AS udt_schema, typname AS udt_name,
     'NO' AS is_identity, 'NEVER' AS is_generated, 'NO' AS is_updatable
 FROM system.columns AS c
-JOIN system.relations AS r ON r.relation_id = c.relation_id
+JOIN system.relations AS r ON r.relation_id = c.relation_id AND is_accessible
 JOIN pg_catalog.pg_type ON oid = type_id;
+
+CREATE VIEW information_schema.enabled_roles AS
+SELECT name AS role_name FROM system.roles
+WHERE name IN (SELECT role_name FROM system.memberships WHERE member_name = current_user AND is_inherited)
+    OR (SELECT bool_or(is_administrator) FROM system.roles WHERE name = current_user);
+
+CREATE VIEW information_schema.applicable_roles AS
+SELECT member_name AS grantee, role_name, CASE WHEN has_admin_option THEN 'YES' ELSE 'NO' END AS is_grantable
+FROM system.memberships WHERE is_direct AND member_name IN (SELECT role_name FROM information_schema.enabled_roles);
+
+CREATE VIEW pg_catalog."$table_privileges" AS
+SELECT grantor, CASE grantee WHEN 'public' THEN 'PUBLIC' ELSE grantee END AS grantee, datname AS table_catalog,
+    schema_name AS table_schema, object_name AS table_name, privilege_type,
+    CASE WHEN strpos(grant_options, privilege_type) > 0 OR pg_has_role(grantee, owner, 'USAGE') THEN 'YES' ELSE 'NO' END
+        AS is_grantable,
+    CASE privilege_type WHEN 'SELECT' THEN 'YES' ELSE 'NO' END AS with_hierarchy
+FROM pg_catalog.pg_database, system.grants, unnest(string_to_array(privileges, ', ')) AS p (privilege_type)
+WHERE object_kind = 'table';
+
+CREATE VIEW information_schema.table_privileges AS
+SELECT * FROM pg_catalog."$table_privileges"
+WHERE grantee = 'PUBLIC' OR grantor IN (SELECT role_name FROM information_schema.enabled_roles)
+    OR grantee IN (SELECT role_name FROM information_schema.enabled_roles);
+
+CREATE VIEW information_schema.role_table_grants AS
+SELECT * FROM pg_catalog."$table_privileges"
+WHERE grantor IN (SELECT role_name FROM information_schema.enabled_roles)
+    OR grantee IN (SELECT role_name FROM information_schema.enabled_roles);
 
 CREATE TABLE information_schema.table_constraints (
     constraint_catalog text, constraint_schema text, constraint_name text, table_catalog text,
@@ -328,18 +363,51 @@ CREATE FUNCTION pg_table_is_visible RETURN (
         UNION ALL SELECT relation_id FROM system.builtin_relations WHERE NOT is_visible
     )
 );
-CREATE FUNCTION has_database_privilege, has_table_privilege, has_column_privilege, has_any_column_privilege
-RETURN upper(coalesce($4::text, $3::text, $2::text)) ~ 'SELECT|USAGE|CONNECT';
-CREATE VIEW pg_catalog."$session" AS SELECT current_user AS "$user", "$is_writer"() AS "$is_writer";
--- The first of three arguments is a user. It is unknown whether another user may create relations.
-CREATE FUNCTION has_schema_privilege RETURN (
-    upper(coalesce($3::text, $2::text)) ~ 'USAGE'
-    OR upper(coalesce($3::text, $2::text)) ~ 'CREATE'
-        AND CASE WHEN $3::text IS NULL THEN $1::text ELSE $2::text END
-            IN (SELECT name FROM system.schemas UNION ALL SELECT schema_id::text FROM system.schemas)
-        AND CASE WHEN $3::text IS NULL OR $1::text = (SELECT max("$user") FROM pg_catalog."$session")
-            THEN (SELECT bool_or("$is_writer") FROM pg_catalog."$session") END
+-- Each role's groups, under each way to name the role. An empty name is the current role.
+CREATE VIEW pg_catalog."$memberships" AS
+SELECT "$member", m.role_id AS "$role_id", role_name AS "$role", is_inherited AS "$is_inherited",
+    is_administrator AS "$is_administrator"
+FROM system.memberships AS m JOIN system.roles AS r ON r.role_id = member_id,
+    unnest(ARRAY[member_name, member_id::text, CASE member_name WHEN current_user THEN '' END]) AS k ("$member");
+-- Each object's grants, under each way to name the object.
+CREATE VIEW pg_catalog."$grants" AS
+SELECT object_kind AS "$kind", "$object", grantee AS "$grantee",
+    ', ' || privileges || ', ' || replace(grant_options || ',', ',', ' WITH GRANT OPTION,') AS "$privileges"
+FROM (
+    SELECT object_kind, object_id, schema_name, object_name, is_visible, grantee, privileges, grant_options FROM system.grants
+    UNION ALL VALUES ('schema', 11, NULL, 'pg_catalog', true, 'public', 'USAGE', ''),
+        ('schema', 13000, NULL, 'information_schema', true, 'public', 'USAGE', '')
+    UNION ALL SELECT 'table', id, 'pg_catalog', name, true, 'public', 'SELECT', '' FROM pg_catalog."$catalog_relations"
+    UNION ALL SELECT 'table', relation_id, schema_name, name, is_visible, 'public', 'SELECT', '' FROM system.builtin_relations
+) AS grants, unnest(
+    ARRAY['.' || object_id::text, schema_name || '.' || object_name, CASE WHEN is_visible THEN '.' || object_name END]
+) AS k ("$object");
+-- The arguments are the kind, the role, the object and a list of privileges, of which one suffices.
+CREATE FUNCTION "$has_privilege" RETURN (
+    SELECT bool_or("$is_granted") FROM (
+        SELECT "$object", "$member", "$is_administrator" OR "$is_inherited" AND "$role" = "$grantee"
+            AND "$privileges" ~ (', (' || regexp_replace(upper(trim($4::text)), '\s*,\s*', '|', 'g') || '),') AS "$is_granted"
+        FROM pg_catalog."$grants", pg_catalog."$memberships" WHERE "$kind" = $1
+    ) AS "$t"
+    WHERE "$member" = $2::text AND "$object" = $3
 );
+CREATE FUNCTION has_table_privilege, has_any_column_privilege
+RETURN "$has_privilege"('table', $1, "$parse_schema"($2::text) || '.' || "$parse_name"($2::text), $3);
+CREATE FUNCTION "has_table_privilege/2", "has_any_column_privilege/2" RETURN has_table_privilege('', $1, $2);
+CREATE FUNCTION has_column_privilege RETURN has_table_privilege($1, $2, $4);
+CREATE FUNCTION "has_column_privilege/3" RETURN has_table_privilege($1, $3);
+CREATE FUNCTION has_schema_privilege RETURN "$has_privilege"('schema', $1, '.' || $2::text, $3);
+CREATE FUNCTION "has_schema_privilege/2" RETURN has_schema_privilege('', $1, $2);
+CREATE FUNCTION has_database_privilege
+RETURN "$has_privilege"('database', $1, '.1', regexp_replace($3::text, 'temp(orary)?', 'temporary', 'i'));
+CREATE FUNCTION "has_database_privilege/2" RETURN has_database_privilege('', $1, $2);
+CREATE FUNCTION pg_has_role RETURN (
+    SELECT count(*) > 0 FROM pg_catalog."$memberships"
+    WHERE "$member" = $1::text AND (
+        "$is_administrator" OR $2::text IN ("$role", "$role_id"::text) AND ("$is_inherited" OR $3::text ~* 'member')
+    )
+);
+CREATE FUNCTION "pg_has_role/2" RETURN pg_has_role('', $1, $2);
 CREATE FUNCTION pg_relation_size, pg_table_size, pg_total_relation_size, pg_database_size RETURN NULL::bigint;
 CREATE FUNCTION col_description RETURN (
     SELECT max("$text") FROM system.comments AS "$t" ("$id", "$position", "$text") WHERE "$id" = $1 AND "$position" = $2

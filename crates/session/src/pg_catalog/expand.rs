@@ -223,7 +223,8 @@ impl Expander {
 
     /// An argument that the call omits is NULL.
     fn expand_macro(&mut self, name: &str, arguments: &[Expr]) -> Result<Option<Expr>> {
-        let Some(mut body) = DEFINITIONS.macros.get(name).cloned() else {
+        let overload = DEFINITIONS.macros.get(&format!("{name}/{}", arguments.len()));
+        let Some(mut body) = overload.or(DEFINITIONS.macros.get(name)).cloned() else {
             return Ok(evaluate_array_function(&self.schemas.search_path, name, arguments));
         };
         body.visit(self).break_value().map_or(Ok(()), Err)?;

@@ -169,7 +169,8 @@ impl Session {
         if Box::pin(self.prepare_lake_append(&resolver, &insertion.target)).await?.is_some() {
             return Ok(None);
         }
-        let target = Arc::new(self.resolve_target(&resolver, &insertion.target).await?);
+        let target =
+            Arc::new(self.resolve_target(&resolver, &insertion.target, insertion.get_privileges()).await?);
         let rows = self.convert_values(&resolver, insertion, &target, parameters).await?;
         Ok(rows.map(|batches| (target, batches)))
     }
@@ -203,11 +204,12 @@ impl Session {
     async fn validate_targets(&self, targets: &[CachedTarget]) -> Result<()> {
         let resolver = Resolver::new(self, Purpose::Run(None))?;
         for CachedTarget { name, target, .. } in targets.iter().filter(|cached| cached.is_reused) {
-            let is_valid = match self.resolve_target(&resolver, name).await {
-                Ok(current) => is_equivalent_target(target, &current),
-                Err(error) if error.kind.get_sqlstate().starts_with("42") => false,
-                Err(error) => return Err(error),
-            };
+            let is_valid =
+                match self.resolve_target(&resolver, name, plimsoll_store::Privileges::INSERT).await {
+                    Ok(current) => is_equivalent_target(target, &current),
+                    Err(error) if error.kind.get_sqlstate().starts_with("42") => false,
+                    Err(error) => return Err(error),
+                };
             if !is_valid {
                 bail!(
                     SourceChanged,

@@ -9,6 +9,7 @@ use plimsoll_budget::Reservation;
 use plimsoll_page::Batch;
 use plimsoll_pgformat::input::{InputFormat, RecordConverter, RecordReader, has_jsonb};
 use plimsoll_protocol::{Result, bail};
+use plimsoll_store::Privileges;
 use tokio::sync::mpsc;
 
 use super::WriteTarget;
@@ -42,7 +43,7 @@ type Conversion = BoxFuture<'static, Result<(Batch, Reservation)>>;
 impl Execution<'_> {
     /// Returns the command tag.
     pub async fn copy_from_client(&self, name: &TargetName, format: &InputFormat) -> Result<String> {
-        let target = Arc::new(self.session.resolve_target(&self.resolver, name).await?);
+        let target = Arc::new(self.session.resolve_target(&self.resolver, name, Privileges::INSERT).await?);
         let column_count =
             if name.column_names.is_empty() { target.columns.len() } else { name.column_names.len() };
         let fields = target.insertion.list_fields(column_count)?;

@@ -100,8 +100,11 @@ impl Session {
         if !query.references.is_empty() {
             return Ok(None);
         }
-        let planned =
-            plan_local_query(&resolver.state, target.plan_rows(resolver, query).await?, &LOCAL_SHAPE).await?;
+        let plan = target.plan_rows(resolver, query).await?;
+        if plimsoll_planner::has_recursion(&resolver.state) {
+            return Ok(None);
+        }
+        let planned = plan_local_query(&resolver.state, plan, &LOCAL_SHAPE).await?;
         let rows = self.service.local_executor.run_query(planned).await?;
         let check_rows = |batch: Result<RecordBatch>| {
             target.check_rows(batch?.columns().to_vec()).map_err(|(_, error)| error)
@@ -116,7 +119,7 @@ impl Session {
     ) -> Result<Option<SchemaRef>> {
         let Some(query) = &insertion.returning else { return Ok(None) };
         let resolver = Resolver::new(self, Purpose::Describe)?;
-        let target = self.resolve_target(&resolver, &insertion.target).await?;
+        let target = self.resolve_target(&resolver, &insertion.target, insertion.get_privileges()).await?;
         let plan = self.plan_returning(&resolver, query, parameters, &target, DataFiles::default()).await?;
         get_result_schema(&resolver.state, &plan).await.map(Some)
     }
@@ -173,7 +176,11 @@ pub async fn bind_returning(
 
 impl Execution<'_> {
     pub async fn insert_rows(&self, insertion: &Insertion) -> Result<Response> {
-        let target = Arc::new(self.session.resolve_target(&self.resolver, &insertion.target).await?);
+        let target = Arc::new(
+            self.session
+                .resolve_target(&self.resolver, &insertion.target, insertion.get_privileges())
+                .await?,
+        );
         self.session.describe_returning(insertion, self.parameters).await?;
         let written =
             match self.session.compute_values(&self.resolver, insertion, &target, self.parameters).await? {

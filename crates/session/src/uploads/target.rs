@@ -14,12 +14,12 @@ use plimsoll_pgformat::input::{InputSettings, TextConverter, count_batch_rows};
 use plimsoll_planner::{InsertionTarget, SessionTimes, get_result_schema, get_time_zone};
 use plimsoll_protocol::result::ColumnConstraint;
 use plimsoll_protocol::{Error, Result, bail};
-use plimsoll_store::{Column, RelationId, RelationKey, Role, check_row_sizes, enforce_constraints};
+use plimsoll_store::{Column, Privileges, RelationId, RelationKey, check_row_sizes, enforce_constraints};
 
 use crate::Session;
 use crate::binding::{BindingMode, BoundQuery};
 use crate::command::TargetName;
-use crate::definition::get_owned_relation;
+use crate::definition::get_permitted_relation;
 use crate::managed_table::get_data_type;
 use crate::namespace::quote_name;
 use crate::resolver::{Purpose, Resolver};
@@ -33,6 +33,8 @@ pub struct WriteTarget {
     pub key: RelationKey,
     pub relation_id: RelationId,
     pub columns: Vec<Column>,
+    /// What the statement needs on the table, also when it commits.
+    pub privileges: Privileges,
     pub insertion: InsertionTarget,
     pub settings: InputSettings,
     /// For each column.
@@ -66,15 +68,20 @@ impl Session {
         &self,
         resolver: &Resolver<'_>,
         name: &TargetName,
+        privileges: Privileges,
     ) -> Result<WriteTarget> {
-        self.identity.require_role(Role::Writer, "this statement")?;
         let namespace = resolver.get_namespace().await?;
         let key = namespace.find_changeable_relation(&name.table, true).await?;
         let key = key.ok_or_else(|| name.table.build_missing_error())?;
-        let relation = get_owned_relation(&namespace.catalog, &self.identity, &key)?;
+        let schema_name = namespace.catalog.get_schema_name(key.schema_id).unwrap_or_default();
+        self.audit.relation_names.lock().insert(format!("{schema_name}.{}", key.name));
+        let relation = get_permitted_relation(&namespace.catalog, &self.identity, &key, privileges)?;
         let columns = get_writable_columns(&key.name, relation)?;
         let listed_indexes = find_listed_indexes(&key.name, columns, &name.column_names)?;
-        resolver.build_target(key, relation.id, columns.to_vec(), listed_indexes).await
+        Ok(WriteTarget {
+            privileges,
+            ..resolver.build_target(key, relation.id, columns.to_vec(), listed_indexes).await?
+        })
     }
 }
 
@@ -99,6 +106,7 @@ impl Resolver<'_> {
         Ok(WriteTarget {
             key,
             relation_id,
+            privileges: Privileges::INSERT,
             insertion: InsertionTarget { schema, listed_indexes, defaults: trees, change: None },
             settings: self.get_input_settings(),
             defaults,

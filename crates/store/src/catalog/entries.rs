@@ -36,12 +36,23 @@ impl SchemaId {
     pub const TEMPORARY: Self = Self(1);
 }
 
+impl RoleId {
+    /// Every role is a member.
+    pub const PUBLIC: Self = Self(0);
+    /// Its members are the roles with at least [`Role::Reader`].
+    pub const READER: Self = Self(1);
+    /// Its members are the roles with at least [`Role::Writer`].
+    pub const WRITER: Self = Self(2);
+    pub const BUILTIN_NAMES: [(Self, &str); 3] =
+        [(Self::PUBLIC, "public"), (Self::READER, "pg_reader"), (Self::WRITER, "pg_writer")];
+}
+
 pub const TEMPORARY_SCHEMA: &str = "pg_temp";
 
 /// The schema that every store starts with.
 pub const PUBLIC_SCHEMA: &str = "public";
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Owner {
     Role(RoleId),
@@ -291,6 +302,8 @@ pub fn have_same_rows(left: &[Arc<DataFile>], right: &[Arc<DataFile>]) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
+    /// Has only what is granted to it, to its groups or to `PUBLIC`.
+    None,
     Reader,
     Writer,
     Administrator,
@@ -299,6 +312,7 @@ pub enum Role {
 impl Role {
     pub fn get_name(self) -> &'static str {
         match self {
+            Self::None => "none",
             Self::Reader => "reader",
             Self::Writer => "writer",
             Self::Administrator => "administrator",
@@ -318,4 +332,16 @@ pub struct User {
     pub priority: UserPriority,
     /// Microseconds since the Unix epoch. It distinguishes users of one name in results and in the history.
     pub created_at: u64,
+    /// `NOLOGIN`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_login_disabled: bool,
+    /// `NOINHERIT`: it has the privileges of its groups only after `SET ROLE`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_inheritance_disabled: bool,
+    /// The name of each role of which it is a direct member, and whether it has the `ADMIN OPTION` there.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub groups: BTreeMap<String, bool>,
+    /// Its limits, and the defaults of its sessions' settings.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub settings: BTreeMap<String, String>,
 }

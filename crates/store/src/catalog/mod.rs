@@ -6,6 +6,7 @@ pub(crate) mod entries;
 pub(crate) mod lineage;
 pub(crate) mod log;
 pub(crate) mod model;
+pub(crate) mod privileges;
 pub(crate) mod store_record;
 pub(crate) mod temporary;
 pub(crate) mod transaction;

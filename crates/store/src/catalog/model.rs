@@ -9,9 +9,10 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::privileges::AclMap;
 use crate::{
-    DataFile, Definition, DeletionVector, DeletionVectors, Owner, PUBLIC_SCHEMA, Relation, RelationId,
-    RelationKey, Schema, SchemaId, TEMPORARY_SCHEMA, User,
+    AclKey, DataFile, Definition, DeletionVector, DeletionVectors, Grant, Owner, PUBLIC_SCHEMA, Relation,
+    RelationId, RelationKey, RoleId, Schema, SchemaId, TEMPORARY_SCHEMA, User,
 };
 
 /// The owner of the schema `public`, and of what the catalog does not define.
@@ -34,6 +35,8 @@ pub struct Catalog {
     /// The files that have left their tables, by key. A checkpoint drops those that were deleted.
     pub(crate) removed_files: Arc<BTreeMap<String, FileRemoval>>,
     pub users: BTreeMap<String, User>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub acls: AclMap,
     pub pending_query_ids: BTreeSet<String>,
     /// The queries that have ceased to be pending. A checkpoint drops the old ones that have no files.
     pub(crate) ended_writes: BTreeMap<String, EndedWrite>,
@@ -73,6 +76,10 @@ pub enum Change {
     SetUser {
         name: String,
         user: Option<User>,
+    },
+    SetAcl {
+        key: AclKey,
+        grants: Option<Vec<Grant>>,
     },
     AddFiles {
         relation_id: RelationId,
@@ -127,6 +134,7 @@ impl Default for Catalog {
             files: BTreeMap::new(),
             removed_files: Arc::default(),
             users: BTreeMap::new(),
+            acls: AclMap::default(),
             pending_query_ids: BTreeSet::new(),
             ended_writes: BTreeMap::new(),
             is_migrated: false,
@@ -134,7 +142,7 @@ impl Default for Catalog {
     }
 }
 
-fn set_entry<T>(entries: &mut BTreeMap<String, T>, name: String, value: Option<T>) {
+fn set_entry<Key: Ord, T>(entries: &mut BTreeMap<Key, T>, name: Key, value: Option<T>) {
     match value {
         Some(value) => entries.insert(name, value),
         None => entries.remove(&name),
@@ -187,7 +195,9 @@ impl Catalog {
     pub fn get_owner_name<'a>(&'a self, owner: &'a Owner) -> &'a str {
         match owner {
             Owner::Role(id) => {
-                self.users.iter().find(|(_, user)| user.id == *id).map_or(SYSTEM_OWNER, |(name, _)| name)
+                let users = self.users.iter().map(|(name, user)| (user.id, name.as_str()));
+                let mut roles = RoleId::BUILTIN_NAMES.into_iter().chain(users);
+                roles.find(|(other_id, _)| other_id == id).map_or(SYSTEM_OWNER, |(_, name)| name)
             }
             Owner::Unlisted(name) => name,
         }
@@ -211,7 +221,7 @@ impl Catalog {
         writes.map(|(query_id, write)| (write.version, query_id)).collect()
     }
 
-    pub(crate) fn apply_change(&mut self, change: Change) {
+    pub fn apply_change(&mut self, change: Change) {
         match change {
             Change::SetSchema { name, schema } => set_entry(&mut self.schemas, name, schema),
             Change::SetRelation { key, relation } => {
@@ -230,6 +240,7 @@ impl Catalog {
                 }
             }
             Change::SetUser { name, user } => set_entry(&mut self.users, name, user),
+            Change::SetAcl { key, grants } => set_entry(Arc::make_mut(&mut self.acls.0), key, grants),
             Change::AddFiles { relation_id, files } => {
                 Arc::make_mut(self.files.entry(relation_id).or_default()).extend(files.iter().cloned())
             }
@@ -308,6 +319,7 @@ impl Catalog {
             Change::SetSchema { name, schema } => *schema = self.schemas.get(name).cloned(),
             Change::SetRelation { key, relation } => *relation = self.get_relation(key).cloned(),
             Change::SetUser { name, user } => *user = self.users.get(name).cloned(),
+            Change::SetAcl { key, grants } => *grants = self.acls.get(key).cloned(),
             Change::RemoveFiles { relation_id, keys, .. } => {
                 *keys = self.get_files(*relation_id).iter().filter_map(|file| keys.take(&file.key)).collect()
             }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use crate::collection::claims::Claim;
 use crate::results::part_file::parse_attempt_id;
-use crate::{Catalog, Change, Claims, RelationId, RelationKey, SchemaId};
+use crate::{AclKey, Catalog, Change, Claims, RelationId, RelationKey, SchemaId};
 
 /// Holds the changes that add them to a catalog.
 #[derive(Default)]
@@ -42,7 +42,9 @@ impl Catalog {
         let relations = self.relations.get(&SchemaId::TEMPORARY).into_iter().flatten();
         let changes = relations.flat_map(|(name, relation)| {
             let key = RelationKey { schema_id: SchemaId::TEMPORARY, name: name.clone() };
+            let acl_key = AclKey::Relation(relation.id);
             [
+                Change::SetAcl { grants: self.acls.get(&acl_key).cloned(), key: acl_key },
                 Change::SetRelation { key, relation: Some(relation.clone()) },
                 Change::AddFiles { relation_id: relation.id, files: self.get_files(relation.id) },
             ]
@@ -71,9 +73,11 @@ pub(super) fn select_durable_changes(
         | Change::DeleteRows { relation_id, .. }
         | Change::MergeVectors { relation_id, .. }
         | Change::RemoveAllFiles { relation_id } => !temporary_ids.contains(relation_id),
+        Change::SetAcl { key: AclKey::Relation(id), .. } => !temporary_ids.contains(id),
         Change::EndWrite { .. } => !has_temporary_files,
         Change::SetSchema { .. }
         | Change::SetUser { .. }
+        | Change::SetAcl { .. }
         | Change::BeginWrite { .. }
         | Change::FinishMigration => true,
     });

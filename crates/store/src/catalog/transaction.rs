@@ -67,6 +67,7 @@ impl Step {
                 {
                     continue;
                 }
+                (Some(state @ Change::SetAcl { grants: None, .. }), _) if state == change => continue,
                 _ => return Err(build_conflict_error(describe_conflict(change))),
             }
             changes.push(change.clone());
@@ -149,6 +150,7 @@ fn describe_conflict(change: &Change) -> String {
             format!("another transaction has changed relation \"{}\"", key.name)
         }
         Change::SetUser { name, .. } => format!("another transaction has changed user \"{name}\""),
+        Change::SetAcl { .. } => "another transaction has changed the same privileges".into(),
         _ => "another transaction has changed a table that this one writes".into(),
     }
 }
@@ -244,6 +246,7 @@ impl CatalogTransaction {
         rebase_all(&mut deletions, store, &committed).await?;
         let mut transaction = this.lock();
         transaction.deletions = deletions;
+        transaction.check_rights_unchanged(committed.clone())?;
         Ok((committed.clone(), transaction.overlay_changes(committed)))
     }
 
@@ -253,12 +256,32 @@ impl CatalogTransaction {
         rebase_all(&mut deletions, store, committed).await.map(|()| this.lock().deletions = deletions)
     }
 
+    /// Fails if another transaction has changed a role or an access control list after this one did. This one's own
+    /// version would otherwise hide a revocation for as long as it stays open.
+    pub fn check_rights_unchanged(&self, mut catalog: Arc<Catalog>) -> Result<()> {
+        let is_right = |change: &Change| matches!(change, Change::SetUser { .. } | Change::SetAcl { .. });
+        let mut earlier_changes = &self.temporary_relations.0;
+        for step in self.steps.iter().filter(|step| step.changes.iter().any(is_right)) {
+            for change in earlier_changes.iter().filter(|change| is_right(change)) {
+                Arc::make_mut(&mut catalog).apply_change(change.clone());
+            }
+            for (change, overwritten) in step.changes.iter().zip(&step.overwritten) {
+                if is_right(change) && catalog.get_overwritten_state(change) != *overwritten {
+                    return Err(build_conflict_error(describe_conflict(change)));
+                }
+            }
+            earlier_changes = &step.changes;
+        }
+        Ok(())
+    }
+
     fn apply_snapshot(&self, mut committed: Arc<Catalog>) -> Arc<Catalog> {
         if let Some((snapshot, _)) =
             self.snapshot.as_ref().filter(|(snapshot, _)| snapshot.version < committed.version)
         {
             let catalog = Arc::make_mut(&mut committed);
             catalog.version = snapshot.version;
+            catalog.restore_dropped_acls(snapshot);
             catalog.schemas.clone_from(&snapshot.schemas);
             catalog.relations.clone_from(&snapshot.relations);
             catalog.files.clone_from(&snapshot.files);

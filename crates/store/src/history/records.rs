@@ -74,6 +74,21 @@ pub struct QueryRecord {
     /// Whether its times and sizes were saved while it ran. They remain so if its coordinator is lost.
     #[serde(default)]
     pub has_partial_figures: bool,
+    /// Whether it read, through a view, a relation that its role may not read. Its plan and figures then describe rows
+    /// that the view hides, so only administrators see them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_restricted_statistics: bool,
+}
+
+impl QueryRecord {
+    pub fn remove_restricted_statistics(&mut self) {
+        if self.has_restricted_statistics {
+            let QueryStatistics { attempt_count, queued_ms, wait_reason, .. } =
+                std::mem::take(&mut self.statistics);
+            self.statistics = QueryStatistics { attempt_count, queued_ms, wait_reason, ..Default::default() };
+            (self.plan_text, self.timeline) = Default::default();
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -105,6 +105,10 @@ impl format_1::Catalog {
                 salted_password: user.salted_password.clone(),
                 priority: user.priority.unwrap_or_default(),
                 created_at: user.created_at.unwrap_or_default(),
+                is_login_disabled: false,
+                is_inheritance_disabled: false,
+                groups: Default::default(),
+                settings: Default::default(),
             };
             Change::SetUser { name: name.clone(), user: Some(user) }
         })

@@ -25,7 +25,7 @@ pub enum Overlap {
 /// The canonical URLs of a store, as paths so that they compare by components.
 pub struct Boundary {
     directory: Option<PathBuf>,
-    root: PathBuf,
+    pub root: PathBuf,
     /// Any of them may be a link to another disk.
     reserved: Vec<PathBuf>,
 }

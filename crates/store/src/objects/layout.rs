@@ -8,6 +8,7 @@ pub(crate) const LINEAGE_KEY: &str = "lineage";
 /// Only releases up to 0.6.0 write it.
 const BUCKET_MAP_KEY: &str = "bucket_map";
 pub(crate) const ACTIVITY_PREFIX: &str = "activity";
+pub(crate) const AUDIT_PREFIX: &str = "audit";
 pub(crate) const BUCKET_MAP_PREFIX: &str = "bucket_maps";
 pub(crate) const CANCELLATION_PREFIX: &str = "cancellations";
 pub(crate) const CATALOG_PREFIX: &str = "catalog";
@@ -39,7 +40,7 @@ const TOP_LEVEL_KEYS: [&str; 6] =
 
 /// Returns the names that only the store itself may read or write.
 pub(crate) fn list_reserved_names() -> impl Iterator<Item = &'static str> {
-    TOP_LEVEL_KEYS.into_iter().chain([RESULT_PREFIX, TABLE_PREFIX]).chain(DOCUMENT_PREFIXES)
+    TOP_LEVEL_KEYS.into_iter().chain([AUDIT_PREFIX, RESULT_PREFIX, TABLE_PREFIX]).chain(DOCUMENT_PREFIXES)
 }
 
 /// Returns whether the store can have written `key`. Any other file belongs to another program, and is never deleted.
@@ -53,6 +54,7 @@ pub(crate) fn is_store_key(key: &str) -> bool {
     };
     match prefix {
         ACTIVITY_PREFIX => has_numbers(name, &[16], ""),
+        AUDIT_PREFIX => crate::audit::parse_times(name).is_some(),
         BUCKET_MAP_PREFIX => has_numbers(name, &[20], ""),
         CANCELLATION_PREFIX | EXPORT_INTENT_PREFIX | MANIFEST_PREFIX => has_numbers(name, &[32], ""),
         CATALOG_PREFIX => has_numbers(name.split(".discarded-").next().unwrap_or(name), &[20], ""),

@@ -359,7 +359,7 @@ impl Store {
     }
 
     /// Fails if the directory of an initialized store lacks `format`, as when its file system is unmounted.
-    async fn check_attached(&self) -> Result<()> {
+    pub(crate) async fn check_attached(&self) -> Result<()> {
         let Some(directory) = self.get_attached_directory() else { return Ok(()) };
         match self.limit_request(FORMAT_KEY, tokio::fs::try_exists(directory.join(FORMAT_KEY))).await? {
             true => Ok(()),

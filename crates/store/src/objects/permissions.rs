@@ -8,7 +8,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use crate::objects::layout::{
-    CATALOG_PREFIX, CHECKPOINT_KEY, DOCUMENT_PREFIXES, RESULT_PREFIX, TABLE_PREFIX,
+    AUDIT_PREFIX, CATALOG_PREFIX, CHECKPOINT_KEY, DOCUMENT_PREFIXES, RESULT_PREFIX, TABLE_PREFIX,
 };
 use crate::objects::skip_missing;
 
@@ -19,7 +19,7 @@ const OTHER_BITS: u32 = 0o007;
 
 /// Creates the subdirectories of the store at `directory`, and restricts those that every account can access.
 pub(crate) fn create_private_directories(directory: &Path) -> io::Result<()> {
-    for prefix in [RESULT_PREFIX, TABLE_PREFIX].into_iter().chain(DOCUMENT_PREFIXES) {
+    for prefix in [AUDIT_PREFIX, RESULT_PREFIX, TABLE_PREFIX].into_iter().chain(DOCUMENT_PREFIXES) {
         match DirBuilder::new().recursive(true).mode(OWNER_BITS).create(directory.join(prefix)) {
             // Only a running coordinator can free space.
             Err(source)

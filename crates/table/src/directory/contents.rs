@@ -63,9 +63,6 @@ impl Contents {
         storage: &MetadataStorage,
         directory: &Directory,
     ) -> Result<Option<Arc<Self>>> {
-        if directory.is_link {
-            (storage.check_link)(directory.url.clone()).await?;
-        }
         let start_time = SystemTime::now();
         let entries = storage.list_directory(&directory.url).await?;
         // A log's missing files are reported by name.
@@ -104,10 +101,6 @@ impl Contents {
         remove_staging_entries(url, &mut entries)?;
         let link_targets = remove_aliases(directory, &mut entries).await?;
         let Entries { files, directories: directory_names, is_atomic, change_times, .. } = entries;
-        let linked_files = files.iter().filter(|file| link_targets.contains_key(&*file.name));
-        let checks =
-            Vec::from_iter(linked_files.map(|file| (storage.check_link)(format!("{url}/{}", file.name))));
-        stream::iter(checks).buffer_unordered(CONCURRENT_LISTINGS).try_collect::<()>().await?;
         Ok(Self {
             directory_names,
             link_targets,
@@ -117,5 +110,14 @@ impl Contents {
             change_times,
             ..Self::from_files(storage, directory, files)
         })
+    }
+
+    /// Statements with different privileges share the contents, so each of them runs this check.
+    pub async fn check_linked_files(&self, storage: &MetadataStorage) -> Result<()> {
+        let FileGroup { url, files, .. } = &*self.group;
+        let linked_files = files.iter().filter(|file| self.link_targets.contains_key(&*file.name));
+        let checks =
+            Vec::from_iter(linked_files.map(|file| (storage.check_link)(format!("{url}/{}", file.name))));
+        stream::iter(checks).buffer_unordered(CONCURRENT_LISTINGS).try_collect().await
     }
 }

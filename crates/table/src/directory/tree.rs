@@ -150,6 +150,9 @@ impl Directory {
 
     /// Returns `None` if the directory does not exist.
     async fn read_listing(&self, storage: &MetadataStorage) -> Result<Option<Listing>> {
+        if self.is_link {
+            (storage.check_link)(self.url.clone()).await?;
+        }
         let shared = self
             .build_listing_key()
             .map(|key| storage.caches.listings.join_listing(key, self.pass.start_time));
@@ -158,7 +161,9 @@ impl Directory {
             Some(shared) => shared.outcome.get_or_init(read_contents).await.clone()?,
             None => read_contents().await?,
         };
-        contents.map(|contents| self.build_listing(contents, shared)).transpose()
+        let Some(contents) = contents else { return Ok(None) };
+        contents.check_linked_files(storage).await?;
+        self.build_listing(contents, shared).map(Some)
     }
 
     /// Lists the directory if that takes no request, and returns whether it is listed.
@@ -169,7 +174,10 @@ impl Directory {
                 return self.build_listing(contents.clone(), None).ok();
             }
             let shared = storage.caches.listings.find_listing(&key, self.pass.start_time)?;
-            self.build_listing(shared.outcome.get()?.clone().ok()??, Some(shared)).ok()
+            let contents = shared.outcome.get()?.clone().ok()??;
+            // Symbolic links need the checks of `read_listing`.
+            let has_link = self.is_link || !contents.link_targets.is_empty();
+            (!has_link).then(|| self.build_listing(contents, Some(shared)))?.ok()
         };
         self.listing.initialized() || find_listing().is_some_and(|listing| self.listing.set(listing).is_ok())
     }
@@ -183,6 +191,7 @@ impl Directory {
     ) -> Result<()> {
         let build_listing = || async {
             let contents = Arc::new(Contents::from_entries(storage, self, entries).await?);
+            contents.check_linked_files(storage).await?;
             let shared = self
                 .build_listing_key()
                 .map(|key| storage.caches.listings.add_listing(key, start_time, contents.clone()));

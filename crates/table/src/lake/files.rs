@@ -27,7 +27,6 @@ pub struct VersionFiles {
     pub estimated_memory_bytes: u64,
     /// The directories outside the table's own that have one of the files.
     foreign_urls: BTreeSet<String>,
-    permission: OnceCell<()>,
     /// It is set for an earlier version.
     pub reservation: OnceCell<Reservation>,
 }
@@ -61,7 +60,6 @@ impl VersionFiles {
             estimated_row_count: row_counts.map(|count| count as f64).sum(),
             estimated_memory_bytes: memory_sizes.chain(delete_file_sizes).sum::<usize>() as u64,
             foreign_urls: urls.filter(|&url| url != table_url).map(String::from).collect(),
-            permission: OnceCell::new(),
             reservation: OnceCell::new(),
             groups,
             equality_deletes,
@@ -79,14 +77,11 @@ impl VersionFiles {
         self.iterate_files().any(|file| !later_urls.contains(&file.url))
     }
 
-    /// Fails if the log names a file in a location that SQL may not read.
+    /// Fails if the log names a file in a location that the statement may not read.
     pub async fn check_locations(&self, storage: &MetadataStorage) -> Result<()> {
-        let check_all = || {
-            let checks =
-                Vec::from_iter(self.foreign_urls.iter().map(|url| (storage.check_location)(url.clone())));
-            stream::iter(checks).buffered(CONCURRENT_CHECKS).boxed().try_collect()
-        };
-        self.permission.get_or_try_init(check_all).await.copied()
+        let checks =
+            Vec::from_iter(self.foreign_urls.iter().map(|url| (storage.check_location)(url.clone())));
+        stream::iter(checks).buffered(CONCURRENT_CHECKS).boxed().try_collect().await
     }
 }
 

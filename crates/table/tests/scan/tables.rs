@@ -91,17 +91,25 @@ fn listing_is_shared_only_with_the_statements_that_arrived_before_it() {
     let fixture = Fixture::new();
     write_id(&fixture, "_target/a", 1);
     (100..140).for_each(|day| symlink("_target", format!("{}/day={day}", fixture.get_url())).unwrap());
-    // Each listing of a linked directory checks its link once. The sample does not include this one.
-    static LISTING_COUNT: AtomicUsize = AtomicUsize::new(0);
+    // Each statement checks a directory's link once, even if it shares the listing. The sample does not include this one.
+    static CHECK_COUNT: AtomicUsize = AtomicUsize::new(0);
     let storage = fixture.storage.clone().with_link_check(|url| {
-        LISTING_COUNT.fetch_add(url.ends_with("day=102").into(), Relaxed);
+        CHECK_COUNT.fetch_add(url.ends_with("day=102").into(), Relaxed);
         Box::pin(async { Ok(()) })
     });
     wait_until_settled();
     let open_table = || fixture.runtime.block_on(Table::open(&storage, fixture.get_url())).unwrap();
     let tables = [open_table(), open_table()];
-    assert_eq!(tables.each_ref().map(|table| fixture.take_snapshot(table).get_file_count()), [40, 40]);
-    assert_eq!(LISTING_COUNT.load(Relaxed), 1);
+    let first = fixture.take_snapshot(&tables[0]);
+    // Only a new listing shows this version, since the directory is unchanged.
+    let file =
+        std::fs::File::open(format!("{}/_target/{}", fixture.get_url(), first.get_groups()[0].files[0].name));
+    file.unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let second = fixture.take_snapshot(&tables[1]);
+    assert_eq!([first.get_file_count(), second.get_file_count()], [40, 40]);
+    assert_eq!(first.compute_difference(&second).removed.len(), 0);
+    assert_eq!(CHECK_COUNT.load(Relaxed), 2);
+    assert_eq!(first.compute_difference(&fixture.take_snapshot(&open_table())).removed.len(), 40);
 
     write_id(&fixture, "_target/b", 2);
     assert_eq!(fixture.take_snapshot(&open_table()).get_file_count(), 80);

@@ -265,6 +265,11 @@ impl RestCatalog {
         ))
     }
 
+    pub async fn find_table_url(&self, schema_name: &str, name: &str) -> Result<String> {
+        let metadata = self.load_metadata(schema_name, name).await?;
+        crate::lake::files::convert_absolute_path(metadata.location().trim_end_matches('/'))
+    }
+
     pub(crate) async fn load_metadata(&self, schema_name: &str, name: &str) -> Result<Arc<TableMetadata>> {
         let metadata = self.request_metadata(schema_name, name).await?;
         let metadata = metadata.ok_or_else(|| build_missing_error(schema_name, name))?;
