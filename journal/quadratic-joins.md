@@ -38,9 +38,10 @@ Each row depends on one rewrite. "Before" is c4c2470c, cancelled after 5 s.
 
 - **The cost.** The planner cannot see one wide range, so an outer join with only narrow ones pays for a second pass over its left input.
 - Floats grow 17 times for 10 times the rows. Ranges of one width have a level for each doubling of their magnitude, and each point is copied for each level.
+- The medians of 120 columns of 50,000 rows exceeded a timeout of 13 s, since each of 120 sorts carried the other columns. One window over a row for each column takes 0.5 s, and 120 subqueries 2.5 s.
 - **A wrong guess.** Branches alone left `NOT IN` quadratic: decorrelation had pulled the condition above a cross join. A `DISTINCT` now keeps it there.
 
 ## Left
 
 - Two ranges that both have the open form `low < high OR high IS NULL` get no cells, since a NULL `low` matches too.
-- Many percentiles in one query still stack a sort for each column.
+- Percentiles that differ for each column, or are in grouping sets or a correlated subquery, still stack a sort for each column.

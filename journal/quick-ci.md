@@ -10,6 +10,8 @@
 | A dependency cache that needs an exact key | Rejected: one new package would cost a cold build. Cargo's fingerprints already decide which registry packages are valid, and the workspace's crates are never cached |
 | Renaming `target/edit` to `target/release` to reuse its dependencies | Failed: Cargo rebuilt them |
 
+The first run took 24 minutes beside other work, at a load of 180, and had one failure: a race in `test_web_page.py`. Its tests took 13,400 s in total, of which 1,300 were timing-sensitive.
+
 **Expected failures.** A test in `tests/known_bugs/` whose bug depends on a timeout, a rate or the progress of a cache fill is not strict, so it cannot fail a run by passing.
 
 **A killed fault check** left its file systems frozen, since `unshare --kill-child` sent SIGKILL to the only process that would thaw them. Now the namespace's init process

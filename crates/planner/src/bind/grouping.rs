@@ -27,7 +27,7 @@ use crate::expression::{
     build_predicate, rename_columns,
 };
 use crate::relation::{
-    Aggregate, ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, Operator, Relation, SortKey,
+    Aggregate, ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, JoinKind, Operator, Relation, SortKey,
 };
 use crate::scalar::{build_logical_call, get_engine_type};
 use crate::simplify::simplify_expr;
@@ -210,7 +210,19 @@ impl Binder<'_> {
             });
         }
         let mut grouping = Grouping { input, keys, aggregates: vec![] };
+        let percentile_joins = match sets {
+            None => self.separate_percentiles(
+                &mut grouping.input,
+                &grouping.keys,
+                &mut calls.windows,
+                &mut calls.window_results,
+            )?,
+            Some(_) => vec![],
+        };
         self.apply_grouping(&mut grouping, sets.as_deref(), calls);
+        for (percentiles, conditions) in percentile_joins {
+            grouping.input.add_join(JoinKind::Inner, percentiles, conditions);
+        }
         let Grouping { input: mut relation, keys: mut columns, .. } = grouping;
         let renames = ColumnMap::from_iter(columns.last().map(|&column| (set_index, column)));
         let results = results

@@ -12,6 +12,7 @@ mod ignore_nulls;
 mod inlining;
 mod iteration_table;
 mod join;
+mod many_percentiles;
 mod named_subquery;
 mod ordered;
 mod protection;
