@@ -59,6 +59,8 @@ struct DirectSchema {
     arguments: Vec<(usize, bool)>,
     /// The widest slot whose operands the operator has scratch for.
     max_word_count: usize,
+    /// Whether the input looks like state rows. An exchange gives each receiver only a sparse subset of their keys.
+    is_merge: bool,
 }
 
 impl DirectSchema {
@@ -94,6 +96,7 @@ impl DirectSchema {
             aggregates,
             arguments,
             max_word_count,
+            is_merge: grouping.input_types == grouping.output_types,
         };
         (grouping.spec.keys.len() <= MAX_KEY_COUNT).then_some(schema)
     }

@@ -275,8 +275,11 @@ impl DirectTable {
         let layout_bytes = layout.keys.segment_count * get_segment_bytes(layout.states.format.word_count);
         let is_small = layout_bytes
             <= MAX_SMALL_LAYOUT_BYTES.min(memory.get_pool_capacity_bytes() / SMALL_LAYOUT_POOL_DIVISOR);
-        let earned_count =
-            if is_small { generation.row_count.load(Relaxed) / ROWS_PER_SPARSE_SEGMENT } else { 0 };
+        let earned_count = if is_small && !self.schema.is_merge {
+            generation.row_count.load(Relaxed) / ROWS_PER_SPARSE_SEGMENT
+        } else {
+            0
+        };
         let max_sparse_count =
             (MAX_SPARSE_SEGMENT_COUNT + earned_count).saturating_sub(segment_count) >> shard_bits;
         let indexes = shard.select_entries(encoded, missed_rows, max_sparse_count);
