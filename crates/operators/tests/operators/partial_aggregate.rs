@@ -91,21 +91,35 @@ fn computes_the_same_groups_from_every_coding_and_selection() {
     check_many_changing_ranges(true);
 }
 
-/// Most groups have a row or two, some have hundreds, and one exceeds its carries. Arguments are at the bounds of
-/// their widths.
+/// A count and two sums of 24-bit terms fill one word, which is full after 16 or 32 rows. Terms of `2^23` leave a slot
+/// with no bit but its carries, and the hot group exceeds those too.
+#[test]
+fn keeps_narrow_states_exact_when_their_carries_overflow() {
+    for (term, hot_row_count) in [(1 << 23, 0), ((1 << 24) - 1, 300_000)] {
+        let random = &mut StdRng::seed_from_u64(0);
+        let mut case = Case::draw(random, &[DataType::Int32], &[const { DataType::Int64 }; 2], 0, 1);
+        case.spec
+            .aggregates
+            .retain(|aggregate| aggregate.column.is_none() || aggregate.function == AggregateFunction::Sum);
+        let spread_keys = (0..30_000).map(|row| 256 + mix(row) % 30_000);
+        let keys = spread_keys.chain((0..256 * 128).map(|row| row % 256)).chain(vec![7; hot_row_count]);
+        case.rows = keys.map(|key| [key.into(), term, term].map(Scalar::Integer).into()).collect();
+        case.check(Mode::LargePool, true, 0);
+    }
+}
+
+/// Most groups have a row or two, and some have hundreds or thousands. Arguments are at the bounds of their widths.
 #[test]
 fn keeps_narrow_states_exact_when_they_overflow() {
     let check_seed = |seed: u64| {
         let random = &mut StdRng::seed_from_u64(seed);
-        let row_count = if seed < 4 { 220_000 } else { 30_000 };
         let mut case = Case::draw(random, &[DataType::Int32], &[const { DataType::Int64 }; 2], 0, 1);
         case.spec.aggregates.retain(|aggregate| match aggregate.function {
             AggregateFunction::Sum => true,
-            _ => aggregate.column.is_none() || seed >= 4 && random.random_ratio(1, 4),
+            _ => aggregate.column.is_none() || random.random_ratio(1, 4),
         });
         let mut draw_bounds = || {
-            let magnitude = (1i128 << random.random_range(0..if seed < 4 { 12 } else { 34 }))
-                + random.random_range(-1..=0);
+            let magnitude = (1i128 << random.random_range(0..34)) + random.random_range(-1..=0);
             (*[0, 0, -magnitude, magnitude].choose(random).unwrap(), magnitude)
         };
         let (bounds, null_probability) = ([draw_bounds(), draw_bounds()], [0.0, 0.0, 0.3][seed as usize % 3]);
@@ -121,7 +135,7 @@ fn keeps_narrow_states_exact_when_they_overflow() {
             };
             vec![Scalar::Integer(key), draw_argument(bounds[0]), draw_argument(bounds[1])]
         };
-        case.rows = (0..row_count).map(draw_row).collect();
+        case.rows = (0..30_000).map(draw_row).collect();
         case.is_coded = seed % 2 == 1;
         case.check(*MODES.get(seed as usize / 4).unwrap_or(&Mode::LargePool), true, seed);
     };
@@ -130,6 +144,36 @@ fn keeps_narrow_states_exact_when_they_overflow() {
             scope.spawn(move || (first_seed..60).step_by(4).for_each(check_seed));
         }
     });
+}
+
+/// Thousands of keys are spread over their type, and the terms of their sums have up to 84 bits.
+#[test]
+fn sums_wide_values_by_sparse_keys_exactly() {
+    let key_types = [DataType::Int16, DataType::Int32, DataType::Int64];
+    for seed in 0..24 {
+        let (random, key_type) = (&mut StdRng::seed_from_u64(seed), &key_types[seed as usize % 3]);
+        let mut case =
+            Case::draw(random, std::slice::from_ref(key_type), &[DataType::Decimal128(38, 2)], 0, 1);
+        case.spec
+            .aggregates
+            .retain(|aggregate| aggregate.column.is_none() || aggregate.function == AggregateFunction::Sum);
+        let magnitude = 1i128 << *[52, 53, 54, 62, 63, 64, 84].choose(random).unwrap();
+        let (min, null_probability) =
+            (*[0, -magnitude, magnitude - 99].choose(random).unwrap(), [0.0, 0.1][seed as usize / 3 % 2]);
+        let (key_shift, key_count) =
+            (64 - 8 * key_type.primitive_width().unwrap(), *[150, 2000].choose(random).unwrap());
+        let draw_row = |_| {
+            let key = mix(random.random_range(0..key_count) * random.random_range(0..2)) as i64 >> key_shift;
+            let value = *[min, magnitude - 1, random.random_range(min..magnitude)].choose(random).unwrap();
+            let mut draw_null = |value| {
+                if random.random_bool(null_probability) { Scalar::Null } else { Scalar::Integer(value) }
+            };
+            vec![draw_null(key.into()), draw_null(value)]
+        };
+        case.rows = (0..30_000).map(draw_row).collect();
+        case.is_coded = seed >= 12;
+        case.check(Mode::LargePool, true, seed);
+    }
 }
 
 /// A count, two sums and a maximum of 15 to 17 bits take one word, although some groups have thousands of rows.

@@ -3,8 +3,9 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
+use bytemuck::pod_read_unaligned;
 use plimsoll_memory::get_allocation_bytes;
-use plimsoll_page::{Column, Integer, match_values, vectorize};
+use plimsoll_page::{Column, Integer, Values, match_values, vectorize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::input::{Coding, RangedColumn};
@@ -12,14 +13,20 @@ use super::input::{Coding, RangedColumn};
 const MAX_CODE_COUNT: usize = 8192;
 const MAX_DATA_BYTES: usize = 64 << 10;
 const MAX_VALUE_BYTES: usize = 256;
-/// A batch may add `MIN_ADDED_CODE_LIMIT` codes, or one for every `MIN_ROWS_PER_ADDED_CODE` rows.
+/// A batch may add `MIN_ADDED_CODE_LIMIT` codes, or one for every `MIN_ROWS_PER_ADDED_CODE` rows. Words are
+/// cheap to look up, and so may be more.
 const MIN_ADDED_CODE_LIMIT: usize = 256;
 const MIN_ROWS_PER_ADDED_CODE: usize = 8;
+const MIN_ROWS_PER_ADDED_WORD: usize = 2;
+/// A collision costs a mispredicted branch, so the load is low.
+const MIN_BUCKETS_PER_CODE: usize = 4;
 /// Comparing a row with up to this many values, in vectors of `COMPARED_ROWS` rows, is faster than hashing it.
 const MAX_COMPARED_COUNT: usize = 16;
 const COMPARED_ROWS: usize = 32;
 /// Input codes are translated by an array, if it has at most this many elements for each row.
 const MAX_TRANSLATIONS_PER_ROW: usize = 4;
+/// With more words than this, looking up each row is faster than looking up each distinct value of a batch.
+const MAX_TRANSLATED_WORD_COUNT: usize = 128;
 const NO_CODE: i16 = -1;
 
 #[derive(Clone, Default)]
@@ -30,6 +37,8 @@ pub struct Dictionary {
     value_ranges: Vec<Range<u32>>,
     /// An open-addressing table of the codes other than `null_code`.
     buckets: Vec<i16>,
+    /// By code, the value if it is a *word*: an integer of at most 8 bytes. It is empty for other types.
+    words: Vec<i64>,
     pub null_code: Option<i16>,
 }
 
@@ -48,21 +57,55 @@ impl Dictionary {
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
-        let sizes = [self.data.capacity(), 8 * self.value_ranges.capacity(), 2 * self.buckets.capacity()];
+        let sizes = [
+            self.data.capacity(),
+            8 * self.value_ranges.capacity(),
+            2 * self.buckets.capacity(),
+            8 * self.words.capacity(),
+        ];
         sizes.into_iter().map(get_allocation_bytes).sum()
     }
 
     /// Returns the code of each row that is not NULL, or `None` if a value or NULL has no code.
     pub fn encode_column(&self, column: &RangedColumn) -> Option<Vec<i16>> {
+        if self.words.len() > MAX_TRANSLATED_WORD_COUNT {
+            column.column.nulls.as_ref().map_or(Some(0), |_| self.null_code)?;
+            return match_values!(&column.column.values, integers => self.encode_words(integers, column), _ => None);
+        }
         map_values(column, self.get_code_count(), &mut |value| self.find_code(value))
+    }
+
+    fn encode_words<T: Integer>(&self, elements: &[T], input: &RangedColumn) -> Option<Vec<i16>> {
+        let ((base, step), mut codes) = (input.get_base_and_step(), vec![0; elements.len()]);
+        let (buckets, words) = (&self.buckets[..], &self.words[..]);
+        let mask = buckets.len().checked_sub(1)?;
+        for (row, (element, code)) in elements.iter().zip(&mut codes).enumerate() {
+            let word = base.wrapping_add(element.to_word().wrapping_mul(step as i64));
+            let mut index = hash_word(word) & mask;
+            // `NO_CODE` is no index of `words`.
+            while words.get(buckets[index] as usize) != Some(&word) {
+                std::hint::cold_path();
+                if buckets[index] == NO_CODE {
+                    if input.column.is_valid(row) {
+                        return None;
+                    }
+                    break;
+                }
+                index = (index + 1) & mask;
+            }
+            *code = buckets[index];
+        }
+        Some(codes)
     }
 
     /// Gives each value of `column` a code. Returns `None` if the values are too many or too long.
     pub fn try_extend(mut self, column: &RangedColumn, row_count: usize) -> Option<Self> {
-        let added_code_limit = MIN_ADDED_CODE_LIMIT.max(row_count / MIN_ROWS_PER_ADDED_CODE);
+        let has_words = contains_words(column);
+        let rows_per_code = if has_words { MIN_ROWS_PER_ADDED_WORD } else { MIN_ROWS_PER_ADDED_CODE };
+        let added_code_limit = MIN_ADDED_CODE_LIMIT.max(row_count / rows_per_code);
         let max_code_count = MAX_CODE_COUNT.min(self.get_code_count() + added_code_limit);
         map_values(column, MIN_ADDED_CODE_LIMIT, &mut |value| {
-            self.find_code(value).or_else(|| self.try_insert(value, max_code_count))
+            self.find_code(value).or_else(|| self.try_insert(value, has_words, max_code_count))
         })?;
         Some(self)
     }
@@ -78,25 +121,27 @@ impl Dictionary {
     /// Returns the index of the bucket that has the code of `value`, or else of the empty one that would.
     fn find_bucket(&self, value: &[u8]) -> usize {
         let mask = self.buckets.len() - 1;
-        let mut index = xxh3_64(value) as usize & mask;
+        let hash = if self.words.is_empty() { xxh3_64(value) as usize } else { hash_word(read_word(value)) };
+        let mut index = hash & mask;
         while self.buckets[index] != NO_CODE && self.get_value(self.buckets[index] as usize) != value {
             index = (index + 1) & mask;
         }
         index
     }
 
-    fn try_insert(&mut self, value: Option<&[u8]>, max_code_count: usize) -> Option<i16> {
+    fn try_insert(&mut self, value: Option<&[u8]>, is_word: bool, max_code_count: usize) -> Option<i16> {
         let (code, bytes, start) = (self.get_code_count(), value.unwrap_or_default(), self.data.len());
         if code >= max_code_count || bytes.len() > MAX_VALUE_BYTES.min(MAX_DATA_BYTES - start) {
             return None;
         }
         self.data.extend_from_slice(bytes);
         self.value_ranges.push(start as u32..self.data.len() as u32);
+        self.words.extend(is_word.then(|| read_word(bytes)));
         if value.is_none() {
             self.null_code = Some(code as i16);
         }
         let mut first_unindexed_code = code;
-        if 2 * code >= self.buckets.len() {
+        if MIN_BUCKETS_PER_CODE * code >= self.buckets.len() {
             (self.buckets, first_unindexed_code) = (vec![NO_CODE; (2 * self.buckets.len()).max(16)], 0);
         }
         for code in (first_unindexed_code..=code).filter(|&code| Some(code as i16) != self.null_code) {
@@ -105,6 +150,30 @@ impl Dictionary {
         }
         Some(code as i16)
     }
+}
+
+fn contains_words(input: &RangedColumn) -> bool {
+    match input.coding {
+        Coding::Values => !matches!(input.column.values, Values::I128(_) | Values::Strings(_)),
+        Coding::Linear { value_bytes, .. } => value_bytes <= size_of::<i64>(),
+        Coding::Strings(_) => false,
+    }
+}
+
+/// Sign-extends an integer's bytes. Those of NULL are empty.
+fn read_word(bytes: &[u8]) -> i64 {
+    match bytes.len() {
+        1 => pod_read_unaligned::<i8>(bytes).into(),
+        2 => pod_read_unaligned::<i16>(bytes).into(),
+        4 => pod_read_unaligned::<i32>(bytes).into(),
+        8 => pod_read_unaligned(bytes),
+        _ => 0,
+    }
+}
+
+#[inline(always)]
+fn hash_word(word: i64) -> usize {
+    ((word as u64 ^ word as u64 >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 48) as usize
 }
 
 /// Returns the code of a value's bytes, or of NULL.

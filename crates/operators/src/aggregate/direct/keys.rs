@@ -184,7 +184,9 @@ impl KeyLayout {
                         }
                         _ => input.row_count,
                     };
+                    let exceeds_directory = span >> SEGMENT_BITS > max_segment_count as i128;
                     span.min(sample_count as i128) > MIN_SPARSITY * distinct_counts[index] as i128
+                        || !prefers_identity && exceeds_directory && dictionary.is_some()
                 };
                 let coder = match identity {
                     Some((span, coder)) if !is_sparse(*span) => coder.clone(),

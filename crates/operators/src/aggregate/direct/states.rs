@@ -40,8 +40,12 @@ const MAX_CARRIED_FIELD_BITS: u32 = MAX_FIELD_BITS + CARRY_BITS - u16::BITS;
 /// Keeps every decoded sum within `i64`.
 const MAX_FIELD_BITS: u32 = 62;
 const MIN_HEADROOM_BITS: u32 = 8;
+/// The bits of a wide integer that are summed apart from the others.
+const LOW_BITS: u32 = 32;
 /// The rows whose operands are packed within the first-level cache.
 const BLOCK_ROWS: usize = 512;
+/// Without a cache line of padding, all words of a row would fall in one set of that cache.
+const PADDED_BLOCK_ROWS: usize = BLOCK_ROWS + 8;
 const SINGLE_WORD_BLOCK_ROWS: usize = 2048;
 
 /// Evaluates an expression with `$constant` naming `$word_count`, which is one of [`WORD_COUNTS`].
@@ -69,6 +73,10 @@ enum FieldKind {
     Flag,
     /// Adds `value - base` for each such row.
     Sum,
+    /// Adds `(value >> LOW_BITS) - base`, for values that are too wide for one field.
+    HighSum,
+    /// Adds the bits that [`Self::HighSum`] omits.
+    LowSum,
     /// Adds the [limb](super::limbs) of a float whose unit is at position `base`.
     Limb,
     /// Whether such a row has a float other than -0, which has the same limbs as +0.
@@ -77,6 +85,24 @@ enum FieldKind {
     Max,
     /// The greatest `base - value`, which is positive.
     Min,
+}
+
+impl FieldKind {
+    /// Returns the part of `value` that a sum of this kind adds.
+    #[inline(always)]
+    fn extract_part(self, value: i128) -> i128 {
+        match self {
+            Self::HighSum => value >> LOW_BITS,
+            Self::LowSum => value & ((1 << LOW_BITS) - 1),
+            _ => value,
+        }
+    }
+
+    /// Returns bounds on [`Self::extract_part`] of the values in `range`.
+    fn bound_parts(self, range: ValueRange) -> ValueRange {
+        let (min, max) = if self == Self::LowSum { (0, -1) } else { (range.min, range.max) };
+        ValueRange { min: self.extract_part(min), max: self.extract_part(max), ..range }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -96,7 +122,7 @@ impl Field {
     }
 
     fn is_additive(&self) -> bool {
-        matches!(self.kind, FieldKind::Count | FieldKind::Sum | FieldKind::Limb)
+        !self.is_flag() && !self.is_extreme()
     }
 
     fn is_extreme(&self) -> bool {
@@ -107,7 +133,7 @@ impl Field {
 /// The fields from which one aggregate is decoded, as indexes of [`StateLayout::fields`].
 #[derive(Clone)]
 struct AggregateFields {
-    /// One field, or a [`FieldKind::TermFlag`] and all limbs.
+    /// One field, both parts of a wide sum, or a [`FieldKind::TermFlag`] and all limbs.
     values: Range<usize>,
     /// For a sum, a field that is 0 if the sum is NULL. It is a count if the sum has a base or limbs.
     presence: Option<usize>,
@@ -146,6 +172,33 @@ pub struct StateLayout {
 
 fn count_bits(value: i128) -> u32 {
     128 - value.max(0).leading_zeros()
+}
+
+/// Whether one field has no room for the sum of values in `range`, which may be negative.
+fn is_too_wide(range: &ValueRange) -> bool {
+    let span = range.max.max(0).saturating_sub(range.min.min(0).saturating_mul(2));
+    count_bits(span) + MIN_HEADROOM_BITS >= MAX_FIELD_BITS
+}
+
+/// Adds `factor * element + addend` to each of `words`, unless its row is NULL.
+fn add_affine_terms<T: Integer>(
+    words: &mut [u64],
+    elements: (&[T], Option<&NullBuffer>),
+    first_row: usize,
+    (factor, addend): (u64, u64),
+) {
+    add_terms(words, elements, first_row, 0, move |element: T| {
+        (element.to_word() as u64).wrapping_mul(factor).wrapping_add(addend)
+    });
+}
+
+/// Returns the parts of the values `base + step * element` that a sum of `kind` adds. Only codes have a base or step.
+fn extract_parts<T: Integer>(elements: &[T], (base, step): (i64, u64), kind: FieldKind) -> Vec<i64> {
+    let get_value = |&element: &T| match size_of::<T>() {
+        4 => base.wrapping_add(element.to_word().wrapping_mul(step as i64)).into(),
+        _ => element.into(),
+    };
+    elements.iter().map(|element| kind.extract_part(get_value(element)) as i64).collect()
 }
 
 impl StateLayout {
@@ -219,18 +272,25 @@ impl StateLayout {
             AggregateFunction::Count => self.add_field(FieldKind::Count, nullable_argument),
             AggregateFunction::Max => self.add_field(FieldKind::Max, column),
             AggregateFunction::Min => self.add_field(FieldKind::Min, column),
+            AggregateFunction::Sum if is_too_wide(&self.ranges[column?]) => {
+                self.add_field(FieldKind::HighSum, column)
+            }
             _ => self.add_field(FieldKind::Sum, column),
         }?;
+        let last_value = match self.fields[value].kind {
+            FieldKind::HighSum => self.add_field(FieldKind::LowSum, column)?,
+            _ => value,
+        };
         let presence = match self.fields[value] {
-            Field { kind: FieldKind::Sum, base: ..0, .. } => {
+            Field { kind: FieldKind::Sum | FieldKind::HighSum, base: ..0, .. } => {
                 Some(self.add_field(FieldKind::Count, nullable_argument)?)
             }
-            Field { kind: FieldKind::Sum, .. } if nullable_argument.is_some() => {
+            Field { kind: FieldKind::Sum | FieldKind::HighSum, .. } if nullable_argument.is_some() => {
                 Some(self.add_field(FieldKind::Flag, nullable_argument)?)
             }
             _ => None,
         };
-        Some(AggregateFields { values: value..value + 1, presence })
+        Some(AggregateFields { values: value..last_value + 1, presence })
     }
 
     /// Returns the index of the field, which is added with its least width unless it exists.
@@ -240,7 +300,7 @@ impl StateLayout {
         {
             return Some(index);
         }
-        let range = argument.map_or(ValueRange::EMPTY, |argument| self.ranges[argument]);
+        let range = kind.bound_parts(argument.map_or(ValueRange::EMPTY, |argument| self.ranges[argument]));
         let (base, width) = match kind {
             // A sum's terms are usually under half of their bound, so a count needs a bit more to fill up as late.
             FieldKind::Count => (0, self.headroom_bits + 1 + u32::from(self.is_narrow)),
@@ -248,7 +308,7 @@ impl StateLayout {
             FieldKind::Limb | FieldKind::TermFlag => {
                 unreachable!("the fields of a float sum are added together")
             }
-            FieldKind::Sum => {
+            FieldKind::Sum | FieldKind::HighSum | FieldKind::LowSum => {
                 let base = range.get_base_and_width()?.0.min(0).checked_mul(2)?;
                 let operand_bits = count_bits(range.max.max(0) - i128::from(base));
                 (base, (operand_bits + self.headroom_bits + 1).min(MAX_FIELD_BITS))
@@ -300,7 +360,11 @@ impl StateLayout {
             let mask = get_bit_mask(field.width) << field.shift;
             match field.kind {
                 FieldKind::Flag | FieldKind::TermFlag => masks.flags[word] |= mask,
-                FieldKind::Count | FieldKind::Sum | FieldKind::Limb => {
+                FieldKind::Count
+                | FieldKind::Sum
+                | FieldKind::HighSum
+                | FieldKind::LowSum
+                | FieldKind::Limb => {
                     masks.sums[word] |= mask;
                     masks.guards[word] |= 1 << (shift - 1);
                 }
@@ -318,6 +382,7 @@ impl StateLayout {
     pub fn covers_arguments(&self, input: &DirectInput) -> bool {
         let covers_field = |field: &Field| {
             let range = field.argument.map_or(ValueRange::EMPTY, |argument| input.arguments[argument].range);
+            let range = field.kind.bound_parts(range);
             let [min, max] = [range.min, range.max].map(|bound| bound.saturating_sub(field.base.into()));
             let min_headroom_bits = match field.width {
                 MAX_FIELD_BITS => MIN_HEADROOM_BITS,
@@ -333,7 +398,9 @@ impl StateLayout {
                             .filter(|other| (other.kind, other.argument) == (field.kind, field.argument));
                         limbs.any(|limb| (0..LIMB_BITS.into()).contains(&(position - i128::from(limb.base))))
                     }),
-                    FieldKind::Sum => min >= 0 && count_bits(max) + min_headroom_bits < field.width,
+                    FieldKind::Sum | FieldKind::HighSum | FieldKind::LowSum => {
+                        min >= 0 && count_bits(max) + min_headroom_bits < field.width
+                    }
                     // Extremes are decoded in 64 bits, beyond which a field near either limit could reach.
                     FieldKind::Max | FieldKind::Min if range.get_base_and_width().is_none() => false,
                     FieldKind::Max => min > 0 && count_bits(max) <= field.width,
@@ -373,16 +440,16 @@ impl StateLayout {
 
     fn interleave_operands<const WORD_COUNT: usize>(&self, input: &DirectInput) -> Vec<u64> {
         let (mut operands, mut words) =
-            (Vec::with_capacity(input.row_count), Vec::with_capacity(WORD_COUNT * BLOCK_ROWS));
+            (Vec::with_capacity(input.row_count), Vec::with_capacity(WORD_COUNT * PADDED_BLOCK_ROWS));
         for start in (0..input.row_count).step_by(BLOCK_ROWS) {
             let row_count = BLOCK_ROWS.min(input.row_count - start);
             words.clear();
             for word in 0..WORD_COUNT {
                 self.append_operand_words(input, start..start + row_count, word, &mut words);
-                words.resize((word + 1) * BLOCK_ROWS, 0);
+                words.resize((word + 1) * PADDED_BLOCK_ROWS, 0);
             }
             vectorize! {
-                let columns = &words.as_chunks::<BLOCK_ROWS>().0[..WORD_COUNT];
+                let columns = &words.as_chunks::<PADDED_BLOCK_ROWS>().0[..WORD_COUNT];
                 let get_operand = move |row: usize| std::array::from_fn::<_, WORD_COUNT, _>(|word| columns[word][row]);
                 operands.extend((0..row_count.min(BLOCK_ROWS)).map(get_operand));
             }
@@ -428,12 +495,18 @@ impl StateLayout {
             }
             // The term is `value - base` or its negation, shifted, and so is affine in the column's element.
             let scale = (if kind == FieldKind::Min { u64::MAX } else { 1 }) << shift;
-            let (element_base, step) = argument.get_base_and_step();
-            let (factor, addend) =
-                (step.wrapping_mul(scale), (element_base.wrapping_sub(base) as u64).wrapping_mul(scale));
-            let get_term = move |element: i64| (element as u64).wrapping_mul(factor).wrapping_add(addend);
+            let compute_coefficients = |(element_base, step): (i64, u64)| {
+                (step.wrapping_mul(scale), (element_base.wrapping_sub(base) as u64).wrapping_mul(scale))
+            };
+            let coding = argument.get_base_and_step();
             match_values!(&column.values,
-                integers => add_terms(words, (integers, nulls), rows.start, 0, move |value| get_term(value.to_word())),
+                integers => if matches!(kind, FieldKind::HighSum | FieldKind::LowSum) {
+                    let parts = extract_parts(&integers[rows.clone()], coding, kind);
+                    let nulls = nulls.map(|nulls| nulls.slice(rows.start, rows.len()));
+                    add_affine_terms(words, (&parts, nulls.as_ref()), 0, compute_coefficients((0, 1)))
+                } else {
+                    add_affine_terms(words, (integers, nulls), rows.start, compute_coefficients(coding))
+                },
                 _ => unreachable!("a packed state has no string argument"),
             );
         }
@@ -486,10 +559,16 @@ impl StateLayout {
             } else if field.is_extreme() {
                 let sign = if field.kind == FieldKind::Max { 1 } else { -1 };
                 values.iter_mut().for_each(|value| *value = base.wrapping_add(sign * *value));
-            } else if let Some(counts) = presence.filter(|_| base != 0) {
-                let sums = values.iter().zip(counts);
-                let sums = sums.map(|(&sum, count)| i128::from(sum) + i128::from(count) * i128::from(base));
-                return Column { values: i128::wrap_values(sums.collect()), nulls }.into_array(data_type);
+            } else if base != 0 || field.kind == FieldKind::HighSum {
+                let mut sums = Vec::from_iter(values.into_iter().map(i128::from));
+                for (sum, count) in sums.iter_mut().zip(presence.into_iter().flatten()) {
+                    *sum += i128::from(count) * i128::from(base);
+                }
+                for (sum, low_sum) in sums.iter_mut().zip(fields.values.clone().skip(1).flat_map(read_field))
+                {
+                    *sum = (*sum << LOW_BITS) + i128::from(low_sum);
+                }
+                return Column { values: i128::wrap_values(sums), nulls }.into_array(data_type);
             }
             build_integer_array(values, nulls, data_type)
         };
