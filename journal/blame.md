@@ -12,7 +12,7 @@ quarantine on half of the workers, and a fourth there failed it. So each loss ma
 | The limit | Three reports. A failed allocation may name an innocent task, and the first in a shared pass names all members | Four: without the quarantine, each neighbour would have one more attempt than before |
 | The neighbours | A reported abort of another execution counts toward no limit | A fault: six resubmissions would fail them |
 | Halving groups | Only if no restarted query has completed since the last fault | Never: a pass that is longer than the time between faults would fail all its members |
-| Avoiding workers | Only those with two faults. Such a query reads the other replicas | Each worker with one fault, from the third: under churn that is every query, and it ended the use of the cache |
+| Avoiding workers | Only those with two faults, if they explain three quarters of all. Such a query reads the other replicas | Each worker with one fault, from the third: under churn that is every query. Any with two: random kills soon hit one twice |
 | A restart that needs fills | The fill's start is its next attempt, for the 60 s | Doing without after 15 s: its shuffle then slows the fill |
 
 The quarantine's last commit is c1bd3478.

@@ -186,18 +186,15 @@ impl Candidates {
     }
 }
 
-/// Removes the workers that `unstable_ids` lists twice, under their own ids or their predecessors', if they are at most half.
-/// Otherwise all workers may be failing in turn.
-fn remove_unstable_workers(
-    connections: &mut Vec<ConnectionId>,
-    membership: &Membership,
-    unstable_ids: &[WorkerId],
-) {
-    let is_unstable = |connection: &ConnectionId| {
-        unstable_ids.iter().filter(|id| membership[*connection].lineage_ids.contains(id)).count() > 1
+/// Removes the workers that `unstable_ids` lists twice, under their own ids or their predecessors', if they are at most half and
+/// have three quarters of its entries. Otherwise any worker may be the next to fail.
+fn remove_unstable_workers(connections: &mut Vec<ConnectionId>, membership: &Membership, unstable_ids: &[WorkerId]) {
+    let count_faults = |connection: &ConnectionId| {
+        unstable_ids.iter().filter(|id| membership[*connection].lineage_ids.contains(id)).count()
     };
-    if 2 * connections.iter().copied().filter(is_unstable).count() <= connections.len() {
-        connections.retain(|connection| !is_unstable(connection));
+    let counts = Vec::from_iter(connections.iter().map(count_faults).filter(|count| *count > 1));
+    if 2 * counts.len() <= connections.len() && 4 * counts.iter().sum::<usize>() >= 3 * unstable_ids.len() {
+        connections.retain(|connection| count_faults(connection) <= 1);
     }
 }
 

@@ -137,8 +137,10 @@ pub fn find_held_buckets<'a>(
             .map(|(_, buckets)| buckets.clone());
         sets.reduce(|left, right| left.compute_union(&right)).unwrap_or_default()
     };
+    let is_uniform = holdings.clone().all(|(held, _)| columns.iter().all(|column| held.contains(column)));
     columns
         .iter()
+        .take(if is_uniform { 1 } else { columns.len() })
         .map(find_buckets)
         .reduce(|left, right| left.compute_intersection(&right))
         .unwrap_or_default()
