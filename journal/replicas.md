@@ -1,60 +1,52 @@
-# Second copies of cached pieces
+# Two replicas of each bucket
 
-**Problem.** With one copy, a bucket could be read on one worker only.
+**Problem.** With one replica, a bucket could be read on one worker only.
 
-- On 16 machines the slowest set a warm burst's time, while the others idled 28% to 47%. Losing one cost a scan of every file.
-- A segment that had lost a file could not be completed at all, and a rolling restart under queries shuffled about every row again.
-- On 400 machines (e02a4eb1) the cache never became warm. The coordinator logged 68 exclusions of slow workers, 38 of them within four seconds, and each
-  moved buckets and so refilled all segments. With the noisy machines stopped, two bursts still refilled, with no exclusion in the log. The guess is
-  that the late workers of a cached pass counted as occupied.
+- On 400 machines the coordinator left out a slow worker 37 times in 14 minutes. Each time buckets moved, and their refill scanned every file.
+- A lost worker cost the same scan, and a segment that had lost a file could not be completed at all.
 
 ## Decisions
 
-Only the chosen designs were built. The figures of the others are estimates.
+Only the chosen designs were built, unless a row names a commit. The figures of the others are estimates.
 
-| Question | Chosen | Not built, and why |
+| Question | Chosen | Other options |
 |---|---|---|
 | When to copy | Afterwards, by one rule: a worker pulls what the map assigns to it and it lacks | Sending each row of a fill twice: 19 bytes and a sort for each row instead of 9 bytes and none, and it repairs nothing later |
-| The second holder | A second sticky placement in the bucket map, in four ranges | Neighbours on hash rings, by rank among the owner's buckets: about 5 shares move at a loss instead of 2. A permutation of the buckets: its granularity must change with the cluster's size, which copies everything |
-| Files | One for each transfer, from all its sources | One for each source: a worker that joins 400 has 41 sources for each of dozens of files, and a catalog of 800 |
-| Blocks at the edge of a range | Copied whole and marked; the reader masks them | Decoding and cutting them, which needs the types and compute threads |
-| Coverage | Judged by each bucket's one best holder, which has the most pieces | By any holder, for each scan: two scans could each be covered with no worker in common, as after a loss and an append |
-| Balance | For each plan, a flow from the best holders along chains of holders | One step to the second holders: a lost worker's four would each get 25% more. Taking over buckets within an execution needs a protocol between workers |
-| Speed | Stored rows for each CPU second within one stage, times the CPU share | The existing fixed computation, which uses neither caches nor memory. An execution's total CPU time, which a narrow final stage distorts |
-| Slow workers | They keep their pieces and get fewer buckets, down to an eighth of the median speed | Leaving them out at 0.3: of 15 among 400, about two pairs share buckets |
-| Obsolete copies | They age out | Deletion by a coordinator, which two with different maps would undo for each other |
+| The second replica | A second sticky placement, in eight ranges | Neighbours on a hash ring: about 5 shares move at a loss instead of 2 |
+| What changes the map | A new node, which first replaces an absent one, and an absence of a minute | Adding the new node and later removing the old one moves three shares, in slivers |
+| Its versions | `bucket_maps/N`, each created once | One object: two coordinators overwrote each other's changes |
+| Files | One for each transfer, from all its sources. A block at the edge of a range is copied whole, and its reader masks it | One for each source: a worker that joins 400 has 41 sources, and a catalog of 800 files |
+| Coverage and fills | By each bucket's one best holder: the most pieces, then not slow, then the owner | By any holder for each scan: two scans could each be covered with no worker in common |
+| A best holder lacks what another worker has | Plans wait up to 10 s for the transfer | 1ca152b compared counts of pieces. Two workers with one table each had equal counts, and caused a fill |
+| Slow workers | One with pieces is left out only under an eighth of the median speed, or for its disk. Even then the other replica serves | Separate sets of workers for cached and other plans: each plan is made for one shape, and is then merged with others |
+| The rate of copies | Unlimited, one at a time | 8 MB/s while busy (c1bd3478): 17 s at full size, in which no range can move, for the same CPU time |
+| Appends | The fastest workers scan them, a replica that is not slow receives them, and the other copies them at the next tick | Two fills, one for each replica: each is still an execution on all workers, and ends with the slowest |
+| Large fills | Up to four segments in one execution, until each pair of workers exchanges 50,000 rows. That is one segment on 32 workers, two on 64 and four from 100 | Larger segments: a query of a few days would read more rows |
+| Obsolete replicas | They age out | Deletion by a coordinator, which two with different maps would undo for each other |
 
 ## Measurements
 
-Scale 0.02, one thread and 200 MB a worker, on one machine at a load average of 70 to 140, one run each. Every answer equalled the first. The fill shuffled 2,256 MB.
+MEASUREMENTS
 
-| 64 workers, `route_day` | Further fills | MB copied |
-|---|---|---|
-| The second copies, for 1,010 MB of first ones | | 1,065 |
-| One is killed, and then one added | 0 | 92 |
-| One is paused | 0 | 0 |
-| Twelve restart in turn under queries | 0 | 0 |
-| Sixteen drain at once under a query | 0 | 549 |
+The coordinator's costs for 400 workers and 40 segments of 8 columns, in one thread: 32,000 reports take 75 ms, a change of the workers or of their slowness 15 ms at
+the next plan or tick, and an unchanged state 7 µs.
 
-The minimum for the kill and the addition is 63 MB. The rest is probably edge blocks, since a lost worker's 256 buckets go to 63 others in fours.
-
-On 8 workers with CPU quotas from 0.1 to 0.2 cores, six consecutive `route_day` took these seconds. A perfect balance would gain 1.55x.
-
-| e02a4eb1 | 6.1, 6.3, 5.7, 5.3, 4.8, 4.9 |
-|---|---|
-| Balanced, with speeds that were learned before the quotas | 7.0, 6.1, 5.6, 4.5, 4.1, 3.7 |
-
-With random speeds between 1 and 2 and one worker lost, a unit test finds the longest duration within 10% of the ideal on 7 to 400 workers, and within 15% on 1,000.
+An earlier version (09429f0c) on 64 workers at scale 0.02 copied 1,065 MB for 1,010 MB of first replicas, 92 MB when a worker was replaced, and nothing in a
+rolling restart. None of those caused a fill.
 
 ## Wrong guesses
 
-- Dealing second copies until the quotas were full left the last node only its own buckets, and another node with over 1.5 shares. It now swaps them.
-- Transfers first used the exchange's sockets, whose buffers the kernel sizes, but had no credit to bound them. In the test of a 10 Mbit/s link, an exchange
-  then timed out once, probably behind a transfer. They now have fixed buffers of 128 KiB.
-- I first took second copies to be enough for slow workers. The run on 400 machines showed that many are left out at once.
+- Dealing second replicas until the quotas were full left the last node only its own buckets. It now swaps them.
+- Transfers first used the exchange's sockets without credit, and an exchange on a link of 10 Mbit/s timed out behind one. They now have fixed buffers of 128 KiB.
+- I expected a gradual shutdown to keep the second replicas, as it does the first. Of 40 nodes that leave over a minute apart, 16% move, since a node forgets the
+  second replicas of the buckets that it has owned meanwhile. They are only copied again.
+- Larger fills do not avoid relays. `Traffic` chooses by the cost of a frame, and prices a byte at 1 ns, although the 400 machines' links took 10. Relays send each
+  byte twice, so **that constant is the next thing to try for a burst from an empty cache.**
 
 ## Open
 
-- If both copies of a bucket are lost, the fill still scans every file, and a segment that has lost a file is formed anew.
-- Fills measure no speed, so the first warm query is divided by threads and weights alone.
-- A slow cache disk lowers no speed.
+- Batches of fills are tested for their answers, but their gain is not measured: they begin at 64 workers with full segments.
+- A fill is an execution on all workers, so a commit still waits for each one's slot and end, and a paused worker delays it.
+- If both replicas of a bucket are lost, the fill scans every file.
+- A segment that has lost a file is copied, but not extended: the pieces of a new column must have the same rows as the old ones. The writer could insert a placeholder
+  for each row of the removed file, but the column's id must then name that file, for each segment of a read.

@@ -20,8 +20,11 @@ use super::directory::{Directory, Handover, SegmentEntry};
 use crate::scheduler::{CachingWorker, Effect, Scheduler};
 
 /// For this long after a segment's last new holding, a worker waits until all its buckets have a source, and so gets one file.
+/// The receiver of a handover does not.
 const SETTLING_DURATION: Duration = Duration::from_secs(5);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
+/// Nobody waits for a worker whose orders keep failing.
+const MAX_AWAITED_BACKOFF: Duration = Duration::from_secs(1);
 /// The most transfers of one command, which bounds its size.
 const MAX_ORDER_LENGTH: usize = 16;
 /// A tick examines no further worker after this many pairs of a worker and a segment, which take some milliseconds.
@@ -47,6 +50,9 @@ pub struct Replicator {
     map: Arc<BucketMap>,
     node_buckets: BTreeMap<NodeId, NodeBuckets>,
     receivers: BTreeMap<ConnectionId, Receiver>,
+    /// The latest of any worker that has had a cache.
+    last_connection: Option<ConnectionId>,
+    handover_receivers: BTreeSet<ConnectionId>,
     /// By source.
     handover_start_times: BTreeMap<ConnectionId, Duration>,
     /// The index of the worker that the next tick examines first.
@@ -78,10 +84,12 @@ impl Replicator {
         let get_start_time = |source| (source, *self.handover_start_times.get(&source).unwrap_or(&now));
         self.handover_start_times =
             handovers.iter().map(|handover| get_start_time(handover.source)).collect();
+        self.handover_receivers = handovers.iter().map(|handover| handover.receiver).collect();
         let workers = LazyCell::new(|| scheduler.list_caching_workers());
         let awaited = handovers.iter().filter(|Handover { source, receiver }| {
-            let is_full = self.receivers.get(receiver).is_some_and(|receiver| receiver.is_full);
-            workers.get(source).is_some_and(|source| source.is_silent || !is_full)
+            let is_failing = |receiver: &Receiver| receiver.is_full || receiver.backoff > MAX_AWAITED_BACKOFF;
+            let can_receive = workers.contains_key(receiver) && !self.receivers.get(receiver).is_some_and(is_failing);
+            workers.get(source).is_some_and(|source| source.is_silent || can_receive)
         });
         awaited.map(|handover| (handover.source, self.handover_start_times[&handover.source])).collect()
     }
@@ -99,6 +107,11 @@ impl Replicator {
             (self.map, self.node_buckets) = (map.clone(), map.list_node_buckets());
         }
         self.receivers.retain(|connection, _| directory.has_worker(*connection));
+        // A worker that returns may be the source for which earlier orders have failed.
+        if let connection @ Some(_) = workers.keys().last().copied() && connection > self.last_connection {
+            self.last_connection = connection;
+            self.receivers.values_mut().for_each(|receiver| (receiver.backoff, receiver.next_order_time) = (Duration::ZERO, now));
+        }
         let (first_index, mut examined_count) = (self.next_index % workers.len().max(1), 0);
         for (&connection, worker) in workers.iter().cycle().skip(first_index).take(workers.len()) {
             if examined_count >= MAX_EXAMINED_COUNT {
@@ -110,7 +123,8 @@ impl Replicator {
                 buckets.owned = chosen.compute_union(&buckets.owned);
             }
             let receiver = self.receivers.entry(connection).or_default();
-            if receiver.buckets != buckets {
+            let is_awaited = self.handover_receivers.contains(&connection);
+            if receiver.buckets != buckets || is_awaited {
                 (receiver.buckets, receiver.complete_version) = (buckets, 0);
             }
             if !worker.is_reliable
@@ -125,6 +139,7 @@ impl Replicator {
                 workers,
                 connection,
                 defers_second_replicas,
+ is_awaited,
                 now,
                 transfers: Vec::new(),
                 is_waiting: false,
@@ -147,6 +162,8 @@ struct Order<'a> {
     workers: &'a Workers,
     connection: ConnectionId,
     defers_second_replicas: bool,
+    /// Whether the worker is the receiver of a handover.
+    is_awaited: bool,
     now: Duration,
     transfers: Vec<Transfer>,
     /// Whether a later order may have further transfers, although the directory does not change.
@@ -224,7 +241,7 @@ impl Order<'_> {
                 sources.push(TransferSource { peer: worker.peer.clone(), holding_id: holding.id, buckets });
             }
         }
-        if !missing.is_empty() && self.now < entry.last_addition_time + SETTLING_DURATION {
+        if !missing.is_empty() && (is_second_replica || !self.is_awaited) && self.now < entry.last_addition_time + SETTLING_DURATION {
             self.is_waiting = true;
         } else if !sources.is_empty() {
             self.transfers.push(Transfer {
