@@ -17,3 +17,4 @@
 | `faults/rules.py`, `test_faults.py` | Four kills no longer permit an error | Stricter |
 | Simulation, `fills.rs`: the two tests of a fault during a fill | They require the second attempt in the same time, but that may be the fill's | A restart now waits for its fills |
 | Simulation, `a_query_that_has_waited_long_for_fills...` | Reversed: the query must await the further fills | P5 |
+| `test_web_page.py`, the incomplete table | It kills all workers but the last of three or more | One loss leaves a replica |

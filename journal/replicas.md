@@ -26,7 +26,20 @@ Only the chosen designs were built, unless a row names a commit. The figures of 
 
 ## Measurements
 
-MEASUREMENTS
+`burst_under_churn`: 25 warm joins at scale 0.02 on 16 workers that share four cores, with a worker replaced twice in the time of a burst. Each row is one run, beside
+other jobs at a load average of 60 to 250, so only bytes and CPU times are comparable. All but the first have the edit profile. One or two answers of each run
+were compared with DuckDB's.
+
+| | Time over the burst without faults | Failed | CPU s, without and with faults | MB shuffled | MB filled | Mean `shared_with_count`, of 3.8 |
+|---|---|---|---|---|---|---|
+| c4c2470c | 5.7 | 1 | 26, 127 | 12,697 | 2,446 | 1.0 |
+| Replicas and [blame](blame.md) | 3.2 | 0 | 27, 106 | 636 | 63 | 2.6 |
+| With claimed ranges; three runs, the last with a kill every 5 s | 8.7, 1.9, 5.2 | 0 | 25 to 28; 199, 52, 183 | 17,247, 374, 15,965 | 120, 13, 52 | 0.5, 3.8, 0.5 |
+| Avoiding only workers that explain most faults; a kill every 5 s | 1.8 | 0 | 20, 31 | 378 | 20 | 3.9 |
+| With steps that resume | 0.98 | 0 | 23, 25 | 420 | 0 | 3.8 |
+
+The two collapses began once the kills had hit one worker's lineage twice, as far as the logs show: the queries then neither shared nor priced a fill. The later runs
+were too short to meet that case.
 
 The coordinator's costs for 400 workers and 40 segments of 8 columns, in one thread: 32,000 reports take 75 ms, a change of the workers or of their slowness 15 ms at
 the next plan or tick, and an unchanged state 7 µs.
@@ -40,6 +53,8 @@ rolling restart. None of those caused a fill.
 - Transfers first used the exchange's sockets without credit, and an exchange on a link of 10 Mbit/s timed out behind one. They now have fixed buffers of 128 KiB.
 - I expected a gradual shutdown to keep the second replicas, as it does the first. Of 40 nodes that leave over a minute apart, 16% move, since a node forgets the
   second replicas of the buckets that it has owned meanwhile. They are only copied again.
+- A transfer waited 5 s for its missing sources, to make one file. That also delayed the handovers that plans wait for, again at each report. In the fuzzer, waits of
+  over 4 s were logged about 1,300 times in four histories, and 4 times in three once a handover skipped that delay and ignored failing receivers.
 - Larger fills do not avoid relays. `Traffic` chooses by the cost of a frame, and prices a byte at 1 ns, although the 400 machines' links took 10. Relays send each
   byte twice, so **that constant is the next thing to try for a burst from an empty cache.**
 

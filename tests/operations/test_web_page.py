@@ -397,9 +397,10 @@ def test_history_search_finds_a_sqlstate_and_comments(cluster, page):
         assert page.request.get(f"{get_url(cluster)}api/queries?search={word}").json()["ended_count"] == 1
 
 
-def test_cached_table_has_its_new_name_and_is_incomplete_without_a_worker(cluster, page):
-    cluster.add_worker()
-    cluster.wait_until_whole()
+def test_cached_table_has_its_new_name_and_is_incomplete_without_both_replicas(cluster, page):
+    for _ in range(2):
+        cluster.add_worker()
+        cluster.wait_until_whole()
     with cluster.connect(options="-cpartition_cache=force -cforce_distribution=hash") as connection:
         connection.execute("CREATE TABLE facts AS SELECT value AS id FROM numbers")
         connection.execute("SELECT count(*) FROM facts a JOIN facts b USING (id)")
@@ -408,7 +409,11 @@ def test_cached_table_has_its_new_name_and_is_incomplete_without_a_worker(cluste
     assert wait_until(lambda: cluster.fetch_rows(sql), "the table is cached") == [("renamed",)]
     row = page.locator("#partition-cache tr", has_text="renamed")
     expect(row.locator("td").nth(3)).to_have_text("300,000")
-    cluster.workers[0].kill()
+    # They are paused first, so that the last worker copies nothing between two kills.
+    for worker in cluster.workers[:-1]:
+        worker.pause()
+    for worker in cluster.workers[:-1]:
+        worker.kill()
     expect(row).to_contain_text("incomplete")
 
 

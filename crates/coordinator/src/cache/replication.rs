@@ -88,7 +88,8 @@ impl Replicator {
         let workers = LazyCell::new(|| scheduler.list_caching_workers());
         let awaited = handovers.iter().filter(|Handover { source, receiver }| {
             let is_failing = |receiver: &Receiver| receiver.is_full || receiver.backoff > MAX_AWAITED_BACKOFF;
-            let can_receive = workers.contains_key(receiver) && !self.receivers.get(receiver).is_some_and(is_failing);
+            let can_receive =
+                workers.contains_key(receiver) && !self.receivers.get(receiver).is_some_and(is_failing);
             workers.get(source).is_some_and(|source| source.is_silent || can_receive)
         });
         awaited.map(|handover| (handover.source, self.handover_start_times[&handover.source])).collect()
@@ -108,9 +109,13 @@ impl Replicator {
         }
         self.receivers.retain(|connection, _| directory.has_worker(*connection));
         // A worker that returns may be the source for which earlier orders have failed.
-        if let connection @ Some(_) = workers.keys().last().copied() && connection > self.last_connection {
+        if let connection @ Some(_) = workers.keys().last().copied()
+            && connection > self.last_connection
+        {
             self.last_connection = connection;
-            self.receivers.values_mut().for_each(|receiver| (receiver.backoff, receiver.next_order_time) = (Duration::ZERO, now));
+            self.receivers
+                .values_mut()
+                .for_each(|receiver| (receiver.backoff, receiver.next_order_time) = (Duration::ZERO, now));
         }
         let (first_index, mut examined_count) = (self.next_index % workers.len().max(1), 0);
         for (&connection, worker) in workers.iter().cycle().skip(first_index).take(workers.len()) {
@@ -139,7 +144,7 @@ impl Replicator {
                 workers,
                 connection,
                 defers_second_replicas,
- is_awaited,
+                is_awaited,
                 now,
                 transfers: Vec::new(),
                 is_waiting: false,
@@ -241,7 +246,10 @@ impl Order<'_> {
                 sources.push(TransferSource { peer: worker.peer.clone(), holding_id: holding.id, buckets });
             }
         }
-        if !missing.is_empty() && (is_second_replica || !self.is_awaited) && self.now < entry.last_addition_time + SETTLING_DURATION {
+        if !missing.is_empty()
+            && (is_second_replica || !self.is_awaited)
+            && self.now < entry.last_addition_time + SETTLING_DURATION
+        {
             self.is_waiting = true;
         } else if !sources.is_empty() {
             self.transfers.push(Transfer {

@@ -196,7 +196,8 @@ impl Membership {
 
     /// Returns the [`Member::lineage_ids`] of each worker, and of each lost one that has not been replaced.
     pub fn iterate_lineages(&self) -> impl Iterator<Item = &[WorkerId]> {
-        let lost = self.lost.values().filter(|lost| lost.capacity.is_some()).map(|lost| &lost.lineage_ids[..]);
+        let lost =
+            self.lost.values().filter(|lost| lost.capacity.is_some()).map(|lost| &lost.lineage_ids[..]);
         self.members.values().map(|member| &member.lineage_ids[..]).chain(lost)
     }
 

@@ -188,11 +188,19 @@ impl Candidates {
 
 /// Removes the workers that `unstable_ids` lists twice, under their own ids or their predecessors', if they are at most half and
 /// have three quarters of its entries. Otherwise any worker may be the next to fail.
-fn remove_unstable_workers(connections: &mut Vec<ConnectionId>, membership: &Membership, unstable_ids: &[WorkerId]) {
-    let count_faults = |lineage_ids: &[WorkerId]| unstable_ids.iter().filter(|id| lineage_ids.contains(id)).count();
-    let repeated_count: usize = membership.iterate_lineages().map(count_faults).filter(|count| *count > 1).sum();
+fn remove_unstable_workers(
+    connections: &mut Vec<ConnectionId>,
+    membership: &Membership,
+    unstable_ids: &[WorkerId],
+) {
+    let count_faults =
+        |lineage_ids: &[WorkerId]| unstable_ids.iter().filter(|id| lineage_ids.contains(id)).count();
+    let repeated_count: usize =
+        membership.iterate_lineages().map(count_faults).filter(|count| *count > 1).sum();
     let is_stable = |connection: &ConnectionId| count_faults(&membership[*connection].lineage_ids) <= 1;
-    if 4 * repeated_count >= 3 * unstable_ids.len() && 2 * connections.iter().copied().filter(is_stable).count() >= connections.len() {
+    if 4 * repeated_count >= 3 * unstable_ids.len()
+        && 2 * connections.iter().copied().filter(is_stable).count() >= connections.len()
+    {
         connections.retain(is_stable);
     }
 }

@@ -264,3 +264,16 @@ fn a_query_fails_at_its_sixteenth_lost_worker_and_not_before() {
         );
     }
 }
+
+#[test]
+fn one_repeated_loss_among_several_keeps_a_query_on_all_workers() {
+    let mut world = start_world(1, 16);
+    let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(30))[0];
+    for worker in [0, 1, 2, 0, 3] {
+        world.run_for(Duration::from_secs(4));
+        world.inject_fault(Fault::CrashWorker(worker), Duration::from_secs(1));
+    }
+    world.check_final_state();
+    check_all_succeeded(&world);
+    assert!(world.records[&query_id].starts.last().unwrap().1.contains(&0));
+}
