@@ -41,6 +41,9 @@ were compared with DuckDB's.
 The two collapses began once the kills had hit one worker's lineage twice, as far as the logs show: the queries then neither shared nor priced a fill. The later runs
 were too short to meet that case.
 
+`moving_slow_worker`, once, with claims and steps, at a load average of 75 to 225: the rate without the quota was 1.22 times that with it, against 3.4 to 4.5 for
+c4c2470c on a quieter machine. No worker was left out, and nothing was filled.
+
 The coordinator's costs for 400 workers and 40 segments of 8 columns, in one thread: 32,000 reports take 75 ms, a change of the workers or of their slowness 15 ms at
 the next plan or tick, and an unchanged state 7 µs.
 
