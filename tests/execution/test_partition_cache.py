@@ -394,6 +394,28 @@ def test_rows_that_the_filter_skips_do_not_fail_the_query(cluster, tables):
     assert count_fills(cluster, "failed") == 1
 
 
+def test_a_table_with_deleted_rows_is_read_from_the_cache(cluster):
+    source_sql = "SELECT id, day, amount FROM facts"
+    cluster.execute(f"CREATE TABLE copied AS {source_sql}")
+    reference = connect_duckdb(cluster.config.data)
+    reference.execute(f"CREATE TABLE copied AS {source_sql}")
+    sql = JOIN_SQL.replace("facts", "copied")
+
+    def measure_shuffled_bytes(options):
+        with cluster.connect(options=options) as connection:
+            query_id, rows = fetch_with_id(connection, sql)
+            assert_same_rows(rows, reference.execute(sql).fetchall())
+            usage_sql = f"SELECT shuffled_bytes FROM system.queries WHERE query_id = '{query_id}'"
+            return connection.execute(usage_sql).fetchone()[0]
+
+    uncached_bytes = measure_shuffled_bytes("-cpartition_cache=off -cforce_distribution=hash")
+    measure_shuffled_bytes(FORCE)
+    for change in ["DELETE FROM copied WHERE amount < 30", "UPDATE copied SET id = 9 WHERE amount > 980"]:
+        cluster.execute(change)
+        reference.execute(change)
+        wait_until(lambda: measure_shuffled_bytes(FORCE) < uncached_bytes / 4, "the join reads the cache")
+
+
 def test_the_pieces_of_a_dropped_table_are_deleted(cluster):
     cluster.execute("CREATE TABLE copied AS SELECT * FROM facts")
     with cluster.connect(options=FORCE) as connection:
