@@ -63,6 +63,12 @@ Three of its partial aggregations were hashed because a sum's terms had 64 bits,
 Eight planted defects are caught: a missing guard, an unchecked carry, an unchecked operand, a slot with only carries taken as empty, a truncated low sum, codes over 31 bits taken as signed, and two ways of counting an unselected row.
 The first random test missed two of them, because spare bits had widened its fields, so one test now fills a word exactly.
 
+## The planner's estimate
+
+Admission and plan merging assume 6 bytes for each column of a partial group: 36 for `route_day`, which now takes 11. The commit "Estimate the packed states of dense partial groups" assumed 13, and was reverted.
+In four `varied` bursts in turn, at a load average of 90 to 190 and with unchecked answers, it took 14.9, 14.4, 13.7 and 13.2 CPU s against 14.1, 14.4, 12.1 and 12.4, and wrote more in two of them.
+The excess may stand in for memory that nothing else counts, such as the task's output. Compare again on quiet machines, and for admission alone.
+
 ## Not built
 
 - **Partial groups without keys.** By arithmetic, keys are about 14 of the 80 bits that a group now takes. Omitting them needs an exchange that routes runs of slots, and a page coding for runs. Runs of 64 slots would

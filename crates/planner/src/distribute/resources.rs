@@ -1,10 +1,9 @@
 //! The reservation with which a plan can finish on each worker, and the memory of its exchanges.
 
-use arrow::datatypes::DataType;
 use plimsoll_protocol::bucket_map::BUCKET_COUNT;
 use plimsoll_protocol::cache::plan::CachedRows;
 use plimsoll_protocol::exchange::estimate_staged_bytes;
-use plimsoll_protocol::plan::{Aggregate, AggregateFunction, Node, NodeKind, Stage};
+use plimsoll_protocol::plan::{Node, NodeKind, Stage};
 use plimsoll_protocol::steps::Step;
 
 use super::runtime_filters::estimate_size;
@@ -18,9 +17,6 @@ const OVERHEAD_DIVISOR: u64 = 5;
 const MAX_OVERHEAD_BYTES: u64 = 256 << 20;
 
 const GROUP_COLUMN_BYTES: f64 = 6.0;
-/// In a direct table, carries included. See journal/aggregation-on-codes.md.
-const PACKED_COUNT_BYTES: usize = 1;
-const PACKED_SUM_BYTES: usize = 4;
 const MAX_PARTIAL_POOL_FRACTION: f64 = 0.5;
 /// The most state for which a worker sizes a range of buckets.
 const RANGE_STATE_BYTES: f64 = (8 << 20) as f64;
@@ -62,30 +58,8 @@ pub fn estimate_partial_group_bytes(stages: &[Stage], shape: &ClusterShape) -> f
     (bytes / f64::from(shape.worker_count)).min(shape.pool_bytes as f64 * MAX_PARTIAL_POOL_FRACTION)
 }
 
-/// Returns the bytes of a partial aggregation's tables on all workers.
 fn estimate_group_bytes(node: &Node) -> f64 {
-    let hashed_bytes = GROUP_COLUMN_BYTES * node.types.len() as f64;
-    node.estimated_row_count as f64 * estimate_slot_bytes(node).unwrap_or(hashed_bytes)
-}
-
-/// Returns the bytes of a group's packed states, if the types suggest a direct table, which stores no keys.
-fn estimate_slot_bytes(node: &Node) -> Option<f64> {
-    let NodeKind::Aggregate { spec, .. } = &node.kind else { return None };
-    let (key_types, state_types) = node.types.split_at(spec.keys.len());
-    if key_types
-        .iter()
-        .any(|key_type| key_type.primitive_width().is_none_or(|width| width > size_of::<i32>()))
-    {
-        return None;
-    }
-    let estimate_state_bytes = |(aggregate, data_type): (&Aggregate, &DataType)| match aggregate.function {
-        AggregateFunction::Count | AggregateFunction::SumCounts => Some(PACKED_COUNT_BYTES),
-        AggregateFunction::Sum => Some(PACKED_SUM_BYTES),
-        _ if data_type.is_floating() => None,
-        _ => data_type.primitive_width().map(|width| width.min(size_of::<i64>())),
-    };
-    let state_bytes: Option<usize> = spec.aggregates.iter().zip(state_types).map(estimate_state_bytes).sum();
-    Some(state_bytes?.max(size_of::<u64>()) as f64)
+    node.estimated_row_count as f64 * GROUP_COLUMN_BYTES * node.types.len() as f64
 }
 
 /// Returns the state of one worker's task: that of its ranges, its broadcast joins and its partial aggregations.
