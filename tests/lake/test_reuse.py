@@ -52,6 +52,41 @@ def test_partition_cache_follows_deletion_vectors(table, log, first_file):
     assert fetch_cached_row(table, "VERSION AS OF 2") == compute_expected_row(range(0, 900, 9))
 
 
+def list_segment_ids(table):
+    sql = f"SELECT DISTINCT segment_id FROM system.partition_cache WHERE table_name LIKE '%{table.name.split('.')[-1]}'"
+    return set(table.cluster.fetch_rows(sql))
+
+
+def test_small_deletion_vectors_are_filters_and_cause_no_fill(table, log):
+    log.commit_schema({"id": "long", "x": "long"})
+    ranges = [range(10_000), range(10_000, ROW_COUNT)]
+    files = [log.write_file(f"{ids.start}", {"id": ids, "x": ids}) for ids in ranges]
+    log.commit_actions(*files)
+    files[0] = log.delete_rows(files[0], [5])
+    assert fetch_cached_row(table) == compute_expected_row([5])
+    segment_ids = list_segment_ids(table)
+    assert len(segment_ids) == 1
+
+    def check_deletions(*position_lists):
+        files[:] = [
+            log.delete_rows(file, positions) for file, positions in zip(files, position_lists, strict=True)
+        ]
+        deleted_ids = [
+            ids[position]
+            for ids, positions in zip(ranges, position_lists, strict=True)
+            for position in positions
+        ]
+        assert fetch_cached_row(table) == compute_expected_row(deleted_ids)
+
+    # The first restores a row that was deleted before the fill. The last fills a plan to its limit.
+    for position_lists in [([6], [5]), ([0, 9999], [0, 69_999]), ([1], range(65_535))]:
+        check_deletions(*position_lists)
+    assert fetch_cached_row(table, "VERSION AS OF 1") == compute_expected_row([])
+    assert list_segment_ids(table) == segment_ids
+    check_deletions([1], range(65_536))
+    assert list_segment_ids(table) - segment_ids
+
+
 def test_partition_cache_follows_position_deletes_and_field_ids(table, create_iceberg):
     writer = create_iceberg(pa.table({"id": range(ROW_COUNT), "x": range(ROW_COUNT)}))
     [task] = writer.scan().plan_files()

@@ -135,6 +135,7 @@ fn main() -> Result<()> {
         segment: manifest.compute_segment_id(),
         row_count: 0,
         excluded_files: vec![],
+        deleted_rows: Vec::new(),
         hot_keys: vec![],
     };
     let coverage = Arc::new(CacheCoverage { columns: columns.clone(), segments: vec![segment] });
@@ -148,6 +149,7 @@ fn main() -> Result<()> {
     let mut min_times = [f64::MAX; 3];
     for _ in 0..RUN_COUNT {
         let spec = FillSpec {
+            stores_positions: false,
             manifest: manifest.clone(),
             columns: columns.clone(),
             types: types.clone(),

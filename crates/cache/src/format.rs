@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use crate::cache_error;
 
 /// Raise it whenever the layout, a coding, the page format or the order of rows changes. Other files are deleted.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 /// The alignment of addresses, offsets and lengths that direct I/O requires.
 pub const ALIGNMENT: usize = 4096;
 pub const CHECKSUM_BYTES: usize = 4;
@@ -65,7 +65,7 @@ impl Section {
 pub enum SystemColumn {
     SectionNumber,
     FileIndex,
-    /// It orders the rows, but is not stored.
+    /// It orders the rows. It is stored as 0 unless [`crate::FillSpec::stores_positions`].
     Position,
 }
 

@@ -255,6 +255,7 @@ mod tests {
             segment: SegmentId(Digest([0; 16])),
             row_count: 1,
             excluded_files: Vec::new(),
+            deleted_rows: Vec::new(),
             hot_keys: vec![HotKey { hash: 7, estimated_row_count: 1 }],
         };
         let coverage = CacheCoverage { columns: Vec::new(), segments: vec![segment] }.into();

@@ -1,6 +1,6 @@
 //! A scan as the partition cache sees it: the identities of its files and columns, and the splits of its fills.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -13,21 +13,27 @@ use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::scan::{ColumnSource, RowGroup, ScanColumn, ScanSpec, Split};
 use plimsoll_protocol::{Result, error};
 use plimsoll_storage::{SILENCE_TIMEOUT, limit_running_time};
+use roaring::RoaringTreemap;
 
-use crate::file::load_footers;
+use crate::file::{Origin, load_footers};
 use crate::row_sample::sample_row_group;
 use crate::selector::Selector;
 use crate::snapshot::{TableSnapshot, select_files};
 use crate::splits::{group_into_splits, list_row_group_ranges};
-use crate::{File, ScanEstimate, Table, TableColumn, estimate};
+use crate::{Deletion, File, ScanEstimate, Table, TableColumn, estimate};
 
 const SAMPLED_ROW_GROUP_COUNT: usize = 16;
+/// Each takes about 5 bytes of a plan, and 40 of a worker's memory.
+const MAX_FILTERED_ROW_COUNT: u64 = 1 << 16;
 
 /// The files that one scan reads. A *file index* counts them in scan order, and lists of those ascend.
 #[derive(Clone)]
 pub struct CacheInput {
     table: Arc<Table>,
     snapshot: TableSnapshot,
+    /// By file index, the deleted rows that a segment still stores, and a read filters out. So a deletion does not change
+    /// a file's identity. The deleted rows of any other file are part of its identity, and a fill omits them.
+    filtered_rows: Arc<BTreeMap<usize, Arc<RoaringTreemap>>>,
 }
 
 /// Collects the bytes that [`Hash`] writes, which differ for unequal values.
@@ -58,7 +64,61 @@ impl Table {
 impl CacheInput {
     pub async fn open_scan(table: Arc<Table>, spec: &ScanSpec) -> Result<Self> {
         let (_, snapshot) = table.prepare_scan(spec, None).await?;
-        Ok(Self { snapshot, table })
+        let mut input = Self { snapshot, table, filtered_rows: Arc::default() };
+        input.filtered_rows = input.load_filtered_rows().await?.into();
+        Ok(input)
+    }
+
+    /// Takes the smallest deletions, up to [`MAX_FILTERED_ROW_COUNT`] rows in all.
+    async fn load_filtered_rows(&self) -> Result<BTreeMap<usize, Arc<RoaringTreemap>>> {
+        let mut records = self.snapshot.get_groups().iter().flat_map(|group| &group.records);
+        if records.all(|record| record.deletions.is_empty()) {
+            return Ok(BTreeMap::new());
+        }
+        let (mut candidates, mut version_counts) = (Vec::new(), HashMap::<_, usize>::new());
+        for (index, file) in self.snapshot.iterate_files().enumerate() {
+            *version_counts.entry(file.url.clone()).or_default() += 1;
+            if !file.deletions.is_empty() {
+                candidates.push((index, file));
+            }
+        }
+        // Several versions of one file in a shared pass must have different identities.
+        candidates.retain(|(_, file)| version_counts[&file.url] == 1);
+        candidates
+            .sort_by_key(|(_, file)| file.deletions.iter().map(Deletion::get_stored_bytes).sum::<u64>());
+        let (indexes, files): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
+        let mut footers = load_footers(self.table.source.get_storage(), files.into_iter());
+        let (mut filtered_rows, mut row_count) = (BTreeMap::new(), 0);
+        for index in indexes {
+            let Some((File { deleted_rows: Some(rows), .. }, _)) = footers.try_next().await? else { break };
+            if row_count + rows.len() <= MAX_FILTERED_ROW_COUNT {
+                row_count += rows.len();
+                filtered_rows.insert(index, rows);
+            } else if rows.serialized_size() as u64 > MAX_FILTERED_ROW_COUNT - row_count {
+                // Only a vector of long runs can precede vectors of fewer rows.
+                break;
+            }
+        }
+        Ok(filtered_rows)
+    }
+
+    /// Returns the index of each file that has deleted rows in its segment, and their positions.
+    pub fn iterate_filtered_rows(&self) -> impl Iterator<Item = (usize, impl Iterator<Item = u64>)> {
+        self.filtered_rows.iter().map(|(&index, rows)| (index, rows.iter()))
+    }
+
+    /// Whether one of the files can have deleted rows in any snapshot. It follows from their digests.
+    pub fn may_have_deletions(&self, file_indexes: &[usize]) -> bool {
+        self.iterate_files(file_indexes).any(|file| file.origin != Origin::External)
+    }
+
+    /// Returns the file at `index` as a fill reads it.
+    fn get_stored_file(&self, index: usize, file: File) -> File {
+        if self.filtered_rows.contains_key(&index) {
+            File { deletions: Arc::default(), ..file }
+        } else {
+            file
+        }
     }
 
     pub fn get_table_url(&self) -> &str {
@@ -68,12 +128,13 @@ impl CacheInput {
     /// By file index.
     pub fn compute_file_digests(&self) -> Vec<Digest> {
         let mut bytes = HashedBytes::default();
-        let compute_digest = |file: File| {
+        let compute_digest = |(index, file)| {
+            let file = self.get_stored_file(index, file);
             bytes.0.clear();
             (file.get_id(), file.bytes).hash(&mut bytes);
             Digest::from_content(&bytes.0)
         };
-        self.snapshot.iterate_files().map(compute_digest).collect()
+        self.snapshot.iterate_files().enumerate().map(compute_digest).collect()
     }
 
     pub fn compute_column_id(&self, column: &ScanColumn) -> ColumnId {
@@ -110,7 +171,7 @@ impl CacheInput {
             / sizes.iter().sum::<u64>().max(1) as f64
     }
 
-    /// Returns the exact number of rows that an unfiltered scan of each file emits.
+    /// Returns the exact number of rows that a fill stores for each file.
     pub async fn count_rows(&self, file_indexes: &[usize]) -> Result<Vec<u64>> {
         let footers = load_footers(self.table.source.get_storage(), self.iterate_files(file_indexes));
         footers.map_ok(|(file, footer)| file.count_live_rows(&footer)).try_collect().await
@@ -204,7 +265,9 @@ impl CacheInput {
     }
 
     fn iterate_files(&self, file_indexes: &[usize]) -> impl Iterator<Item = File> + Send + use<> {
-        select_files(self.snapshot.get_groups().into(), Vec::from(file_indexes).into_iter())
+        let (input, indexes) = (self.clone(), Vec::from(file_indexes).into_iter());
+        let files = select_files(self.snapshot.get_groups().into(), indexes.clone());
+        indexes.zip(files).map(move |(index, file)| input.get_stored_file(index, file))
     }
 
     fn create_selector(&self, columns: &[ScanColumn]) -> Result<Selector> {

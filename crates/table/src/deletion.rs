@@ -93,6 +93,15 @@ pub(crate) async fn load_deleted_rows(
 }
 
 impl Deletion {
+    /// Returns the size of its vector, or of the whole file that has its positions.
+    pub(crate) fn get_stored_bytes(&self) -> u64 {
+        match self {
+            Self::Vector { byte_range, .. } => byte_range.end.saturating_sub(byte_range.start),
+            Self::InlineVector(bytes) => bytes.len() as u64,
+            Self::Positions { bytes, .. } => *bytes,
+        }
+    }
+
     async fn load_rows(&self, storage: &MetadataStorage, origin: Origin) -> Result<Arc<RoaringTreemap>> {
         let (cache, failures) = (&storage.caches.deletions.positions, &storage.caches.failures);
         let (positions, data_path) = match self {

@@ -177,7 +177,9 @@ impl Cursor {
                 .holding
                 .file
                 .get_record(&read.bytes, &stripe.locate_chunks(column, &(block..block + 1)))?;
-            let data_type = index.map_or(&DataType::Int32, |index| &types[index]);
+            let is_position = column == self.holding.header.columns.len() + SystemColumn::Position as usize;
+            let system_type = if is_position { &DataType::Int64 } else { &DataType::Int32 };
+            let data_type = index.map_or(system_type, |index| &types[index]);
             let column = decode_chunk(chunk, data_type, row_count)?;
             // The scratch is for the decoded size of a block, which the codes of many narrow columns would exceed.
             let is_too_wide = get_decoded_width(data_type) < size_of::<u32>()

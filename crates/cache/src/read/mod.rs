@@ -3,6 +3,7 @@
 mod cover;
 mod cursor;
 mod range;
+mod snapshot_filter;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,8 +24,9 @@ use plimsoll_protocol::cache::plan::CacheCoverage;
 
 use self::cover::{Cover, Projection, choose_covers};
 pub use self::range::RangeReader;
+use self::snapshot_filter::SnapshotFilter;
 use crate::catalog::StoredHolding;
-use crate::format::{MAX_STRIPE_BYTES, Section, Stripe, SystemColumn, decode_index};
+use crate::format::{MAX_STRIPE_BYTES, SYSTEM_COLUMN_COUNT, Section, Stripe, decode_index};
 use crate::{PartitionCache, cache_error};
 
 /// The part of a source's scratch for its cursors. The rest is for decoding and filtering one batch.
@@ -44,7 +46,7 @@ pub struct ReadSpec {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReadCounters {
-    /// The rows of the ranges read so far, including those of excluded files and pruned segments.
+    /// The rows of the ranges read so far, including deleted ones and those of excluded files and pruned segments.
     pub stored_row_count: u64,
     pub read_bytes: u64,
 }
@@ -69,6 +71,8 @@ pub struct CacheReader {
     context: Arc<Context>,
     spec: ReadSpec,
     covers: Vec<SegmentCover>,
+    /// By index in [`CacheCoverage::segments`].
+    filters: Vec<SnapshotFilter>,
     max_row_bytes: usize,
     /// Those that are reserved.
     indexes: Mutex<BTreeMap<HoldingId, Arc<Index>>>,
@@ -126,6 +130,7 @@ impl CacheReader {
         Ok(context.register_holder(Self {
             cache: cache.clone(),
             context: context.clone(),
+            filters: spec.coverage.segments.iter().map(SnapshotFilter::new).collect(),
             spec,
             covers,
             max_row_bytes,
@@ -201,7 +206,7 @@ fn bound_row_bytes(cover: &Cover) -> usize {
     let (mut row_bytes, mut scratch_bytes) = (0, 0);
     for Projection { holding, columns } in &cover.projections {
         let header = &holding.header;
-        let system_columns = header.columns.len()..header.columns.len() + SystemColumn::Position as usize;
+        let system_columns = header.columns.len()..header.columns.len() + SYSTEM_COLUMN_COUNT;
         let columns = columns.iter().map(|&(column, _)| column).chain(system_columns);
         let column_bytes: usize = columns.map(|column| header.summaries[column].scratch_bytes).sum();
         row_bytes += header.max_row_bytes;

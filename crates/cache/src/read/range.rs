@@ -5,9 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::AsArray;
-use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::Int32Type;
 use parking_lot::Mutex;
 use plimsoll_memory::{Reservation, Revocable};
 use plimsoll_operators::pipeline::{Output, Source, Step};
@@ -16,6 +13,7 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::cache::piece::BucketSet;
 
 use super::cursor::{Cursor, find_blocks};
+use super::snapshot_filter::list_filter_columns;
 use super::{CacheReader, SegmentCover};
 use crate::cache_error;
 use crate::format::{MAX_STRIPE_BYTES, Section, SystemColumn};
@@ -92,10 +90,13 @@ impl RangeReader {
         Ok(self.plan_step(&mut queue.end)?.inspect(|step| queue.end = step.end))
     }
 
-    /// Returns the bitmap of the cover's excluded files, if it has one and its rows are emitted.
-    fn get_excluded_files(&self, cover: &SegmentCover) -> Option<&[u64]> {
-        let words = &self.reader.spec.coverage.segments[cover.segment].excluded_files;
-        (!cover.is_pruned && words.iter().any(|&word| word != 0)).then_some(words)
+    /// Returns the system columns that the cover's first cursor reads after its other columns.
+    fn list_system_columns(&self, cover: &SegmentCover) -> &'static [SystemColumn] {
+        if cover.is_pruned {
+            &[]
+        } else {
+            list_filter_columns(&self.reader.spec.coverage.segments[cover.segment])
+        }
     }
 
     /// Advances `position` past the covers that have no more rows.
@@ -116,14 +117,16 @@ impl RangeReader {
                     (remove_numbers(sections, section_number..u16::MAX), Vec::new());
                 for projection in &cover.projections {
                     let (holding, is_first) = (&projection.holding, cursors.is_empty());
-                    let file_column = (self.get_excluded_files(segment_cover).filter(|_| is_first))
-                        .map(|_| (holding.header.columns.len() + SystemColumn::FileIndex as usize, None));
+                    let system_columns = if is_first { self.list_system_columns(segment_cover) } else { &[] };
+                    let system_columns = system_columns
+                        .iter()
+                        .map(|&column| (holding.header.columns.len() + column as usize, None));
                     let columns = projection.columns.iter().map(|&(column, index)| (column, Some(index)));
                     let index = if is_first { index.clone() } else { self.reader.load_index(holding)? };
                     cursors.push(Cursor::new(
                         holding.clone(),
                         index,
-                        columns.chain(file_column).collect(),
+                        columns.chain(system_columns).collect(),
                         sections.clone(),
                     ));
                 }
@@ -150,27 +153,20 @@ impl RangeReader {
             let Some(row_count) = batches.iter().flatten().map(|batch| batch.row_count).min() else {
                 return Ok(());
             };
-            let mut columns = vec![None; self.reader.spec.columns.len() + 1];
+            let (mut columns, mut system_columns) = (vec![None; self.reader.spec.columns.len()], Vec::new());
             for (batch, projection) in batches.iter_mut().zip(&cover.cover.projections) {
                 let mut rows = batch.take().ok_or_else(|| self.drop_misaligned_holdings(cover))?;
                 if rows.row_count > row_count {
                     (*batch, rows) = (Some(rows.slice(row_count..rows.row_count)), rows.slice(0..row_count));
                 }
-                // The file index, if it was read, comes last.
-                let indexes = projection.columns.iter().map(|&(_, index)| index).chain([columns.len() - 1]);
+                system_columns.extend(rows.columns.drain(projection.columns.len()..));
+                let indexes = projection.columns.iter().map(|&(_, index)| index);
                 indexes.zip(rows.columns).for_each(|(index, array)| columns[index] = Some(array));
             }
             self.reader.stored_row_count.fetch_add(row_count as u64, Relaxed);
-            let files = columns.pop().flatten();
             let mut batch = CodedBatch::new(columns.into_iter().flatten().collect(), row_count);
-            if let Some((files, words)) = files.zip(self.get_excluded_files(cover)) {
-                let files = files.to_array();
-                let files = files.as_primitive::<Int32Type>().values();
-                let is_included =
-                    |file: usize| words.get(file / 64).is_none_or(|word| word >> (file % 64) & 1 == 0);
-                let mask = BooleanBuffer::collect_bool(row_count, |row| is_included(files[row] as usize));
-                batch = batch.retain_rows(&mask);
-            }
+            let read = &self.reader.spec.coverage.segments[cover.segment];
+            batch = self.reader.filters[cover.segment].apply_filter(read, batch, &{ system_columns });
             if cover.is_pruned || batch.count_selected_rows() == 0 {
                 output.yield_cpu()?;
             } else {

@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{AsArray, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, Int64Array, UInt32Array};
 use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, Int32Type};
 use plimsoll_memory::Reservation;
@@ -32,7 +32,7 @@ use self::order::{
     SORT_BYTES_PER_ROW, SortKeys, get_section_numbers, get_system_column, split_at_aligned_sections,
 };
 pub use self::router::SegmentRouter;
-use crate::format::{SECTION_NUMBER_COUNT, Section, SystemColumn};
+use crate::format::{SECTION_NUMBER_COUNT, SYSTEM_COLUMN_COUNT, Section, SystemColumn};
 use crate::{PartitionCache, cache_error};
 
 /// Few rows are spread.
@@ -56,6 +56,8 @@ pub struct FillSpec {
     pub keys: Vec<usize>,
     /// The buckets that this worker stores.
     pub buckets: BucketSet,
+    /// Whether a read may filter out deleted rows.
+    pub stores_positions: bool,
 }
 
 /// As an [`Operator`], it takes batches of [`FillSpec::columns`], the `Int32` file index, the `Int64` position and the `Int32`
@@ -105,7 +107,7 @@ impl CacheWriter {
         Ok(Arc::new(Self {
             context: context.clone(),
             pages: PartitionedPages::new(context, first_sections.len()),
-            file: FileWriter::new(cache, context, spec.columns.len() + SystemColumn::Position as usize),
+            file: FileWriter::new(cache, context, spec.columns.len() + SYSTEM_COLUMN_COUNT),
             spec,
             types,
             partitions,
@@ -231,10 +233,14 @@ impl CacheWriter {
     /// Returns the stored columns of `batches`, which are not empty, in order.
     fn sort_batches(&self, mut batches: Vec<Batch>) -> Result<Batch> {
         let rows = UInt32Array::from(SortKeys::new(&batches, &self.spec.keys).sort_rows());
-        let column_count = self.spec.columns.len() + SystemColumn::Position as usize;
+        let column_count = self.spec.columns.len() + SYSTEM_COLUMN_COUNT;
         let mut columns = Vec::with_capacity(column_count);
+        if !self.spec.stores_positions {
+            batches.iter_mut().for_each(|batch| batch.columns.truncate(column_count - 1));
+            columns.push(Arc::new(Int64Array::from(vec![0; rows.len()])) as ArrayRef);
+        }
         // One column fits in the CPU's cache, into which its concatenation brings it.
-        for column in (0..column_count).rev() {
+        for column in (0..column_count - columns.len()).rev() {
             let arrays = Vec::from_iter(batches.iter().map(|batch| &*batch.columns[column]));
             let array = concat(&arrays)?;
             batches.iter_mut().for_each(|batch| batch.columns.truncate(column));

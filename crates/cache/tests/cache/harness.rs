@@ -34,6 +34,7 @@ pub struct Segment {
     pub rows: Batch,
     pub files: Vec<i32>,
     pub sections: Vec<i32>,
+    pub stores_positions: bool,
 }
 
 impl Segment {
@@ -56,7 +57,7 @@ impl Segment {
         )));
         columns.push(Arc::new(Int32Array::from(sections.clone())));
         let manifest = EncodedManifest(name.to_owned().into());
-        Self { manifest, rows: Batch::new(columns, row_count), files, sections }
+        Self { manifest, rows: Batch::new(columns, row_count), files, sections, stores_positions: false }
     }
 
     /// It has a key and a payload, neither of which compresses much.
@@ -91,6 +92,7 @@ pub fn build_read_spec(
         segment: segment.manifest.compute_segment_id(),
         row_count: segment.rows.row_count as u64,
         excluded_files: excluded_files.clone(),
+        deleted_rows: Vec::new(),
         hot_keys: Vec::new(),
     };
     let first = segments[0].0;
@@ -223,6 +225,7 @@ impl TestWorker {
         seed: u64,
     ) -> Result<Arc<CacheWriter>> {
         let spec = FillSpec {
+            stores_positions: segment.stores_positions,
             manifest: segment.manifest.clone(),
             columns: columns.iter().map(get_column_id).collect(),
             types: columns.iter().map(|&column| segment.rows.columns[column].data_type().clone()).collect(),

@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryViewArray, Int64Array, StringViewArray};
+use arrow::array::{ArrayRef, AsArray, BinaryViewArray, Int64Array, StringViewArray};
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
+use arrow::datatypes::{DataType, Int64Type, IntervalUnit, TimeUnit};
 use plimsoll_cache::{CacheReader, Section};
 use plimsoll_memory::Revocable;
 use plimsoll_operators::pipeline::{Source, Step};
 use plimsoll_page::{Column, Integer, ValueRange, match_physical_type, mix};
 use plimsoll_protocol::bucket_map::BUCKET_COUNT;
 use plimsoll_protocol::cache::piece::BucketSet;
+use plimsoll_protocol::cache::plan::RowAddress;
 use plimsoll_protocol::expr::build_numeric_type;
 use plimsoll_protocol::failure::Cause;
 use rand::prelude::*;
@@ -231,4 +232,33 @@ fn a_pruned_segment_is_counted_but_not_read() {
     assert!(run_source(&*reader.open_range(&buckets, Section::Natural), 1).unwrap().is_empty());
     assert_eq!(reader.get_counters().stored_row_count, 100_006);
     assert!(reader.get_counters().read_bytes < 4096);
+}
+
+#[test]
+fn deleted_rows_and_excluded_files_are_counted_but_not_emitted() {
+    let (worker, buckets) = (TestWorker::start_worker(), BucketSet::create_full());
+    let segment = Segment { stores_positions: true, ..Segment::create_simple("a", 50_000) };
+    worker.fill_segment(&segment).unwrap();
+    let get_address = |row: usize| {
+        let positions = segment.rows.columns[3].as_primitive::<Int64Type>();
+        RowAddress::new(segment.files[row] as u32, positions.value(row) as u64)
+    };
+    for (stride, excluded_files, columns) in
+        [(1, 0, &[0, 1][..]), (3, 0b10, &[1]), (997, 0, &[]), (50_000, 0, &[1, 0])]
+    {
+        let mut spec = build_read_spec(&[(&segment, vec![excluded_files])], columns, &buckets);
+        let deleted_rows = &mut Arc::make_mut(&mut spec.coverage).segments[0].deleted_rows;
+        deleted_rows.extend((0..50_000).step_by(stride).map(get_address));
+        deleted_rows.sort_unstable();
+        let reader = worker.open_reader(spec).unwrap();
+        let actual = run_source(&*reader.open_range(&buckets, Section::Natural), 1).unwrap();
+        let is_live = |&row: &u32| {
+            !(row as usize).is_multiple_of(stride)
+                && u64::unbounded_shr(excluded_files, segment.files[row as usize] as u32) & 1 == 0
+        };
+        let expected =
+            segment.rows.select_columns(columns).take_rows(&Vec::from_iter((0..50_000).filter(is_live)));
+        assert!(digest_rows(&actual) == digest_rows(&[expected.unwrap()]), "stride {stride}");
+        assert_eq!(reader.get_counters().stored_row_count, 50_000);
+    }
 }

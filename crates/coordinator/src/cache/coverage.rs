@@ -31,10 +31,20 @@ impl Segment {
         }
     }
 
+    pub fn find_file_index(&self, digest: &Digest) -> Option<u32> {
+        self.file_indexes.get(digest).copied()
+    }
+
     /// Returns the read of all its files.
     pub fn build_read(&self) -> SegmentRead {
         let hot_keys = self.manifest.hot_keys.clone();
-        SegmentRead { segment: self.id, row_count: self.row_count, excluded_files: Vec::new(), hot_keys }
+        SegmentRead {
+            segment: self.id,
+            row_count: self.row_count,
+            excluded_files: Vec::new(),
+            deleted_rows: Vec::new(),
+            hot_keys,
+        }
     }
 }
 

@@ -223,6 +223,8 @@ fn plan_fill(shared: &Shared, fill_id: QueryId, shape: ClusterShape) -> Result<E
         keys.map(|(key, id)| CacheKey { column: fill.columns.range(..id).count(), ..key.clone() }).collect();
     let (column_ids, columns): (Vec<_>, Vec<_>) = fill.columns.into_iter().unzip();
     let manifests = sources.iter().map(|source| source.segment.manifest.encode_manifest()).collect();
+    let stores_positions =
+        sources.iter().any(|source| source.scan.input.may_have_deletions(&source.file_indexes));
     let spec = FillSpec {
         scan: CacheInput::build_fill_scan(&scan.candidate.scan.table_name, &columns),
         assignment: BucketAssignment {
@@ -230,7 +232,7 @@ fn plan_fill(shared: &Shared, fill_id: QueryId, shape: ClusterShape) -> Result<E
             hot_hashes: sources[0].list_hot_hashes(),
             buckets: buckets.clone(),
         },
-        fill: CacheFill { manifests, columns: column_ids, buckets },
+        fill: CacheFill { manifests, columns: column_ids, buckets, stores_positions },
         scanned_row_count,
         file_count: sources.iter().map(|source| source.file_indexes.len() as u64).sum(),
         row_bytes: fill.value_bytes * columns.len() as f64,

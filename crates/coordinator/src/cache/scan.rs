@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use plimsoll_protocol::bucket_map::{BUCKET_COUNT, HASH_VERSION};
 use plimsoll_protocol::cache::piece::{ColumnId, Digest, Layout};
-use plimsoll_protocol::cache::plan::{CacheCandidate, CacheCosts, CacheCoverage};
+use plimsoll_protocol::cache::plan::{CacheCandidate, CacheCosts, CacheCoverage, RowAddress, SegmentRead};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_table::CacheInput;
 
@@ -116,11 +116,22 @@ impl Scan {
         scan_row_cost + store_row_cost * bucket_fraction
     }
 
+    fn build_read(&self, overlap: &Overlap) -> SegmentRead {
+        let mut read = overlap.build_read();
+        for (index, positions) in self.input.iterate_filtered_rows() {
+            if let Some(file_index) = overlap.segment.find_file_index(&self.files[index]) {
+                read.deleted_rows.extend(positions.map(|position| RowAddress::new(file_index, position)));
+            }
+        }
+        read.deleted_rows.sort_unstable();
+        read
+    }
+
     /// Returns `None` unless the workers hold every row.
     pub fn build_coverage(&self, selection: &Selection<Readiness>) -> Option<CacheCoverage> {
         (selection.uncovered_indexes.is_empty() && selection.chosen.iter().all(|offer| offer.is_complete))
             .then(|| {
-                let segments = selection.chosen.iter().map(|offer| offer.overlap.build_read());
+                let segments = selection.chosen.iter().map(|offer| self.build_read(&offer.overlap));
                 CacheCoverage { columns: self.columns.clone(), segments: segments.collect() }
             })
     }

@@ -198,6 +198,7 @@ impl PlanBuilder {
             segment: SegmentId(Digest([0; 16])),
             row_count: RANGE_COUNT as u64,
             excluded_files: Vec::new(),
+            deleted_rows: Vec::new(),
             hot_keys: Vec::new(),
         };
         self.plan.cached_inputs.push(CachedInput {

@@ -2,7 +2,7 @@
 //! expressions and its empty operators. The worker's memory audit verifies these sizes.
 
 use plimsoll_page::MIN_PARTITION_COUNT;
-use plimsoll_protocol::cache::plan::CachedInput;
+use plimsoll_protocol::cache::plan::{CachedInput, RowAddress};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{Node, NodeKind, Stage};
 use plimsoll_protocol::runtime_filter::{FilterStep, MAX_SUMMARY_TEXT_BYTES, MAX_SUMMARY_VALUES};
@@ -49,6 +49,7 @@ fn bound_cached_input_bytes(input: &CachedInput, shape: &ClusterShape) -> usize 
         SEGMENT_BYTES
             + SEGMENT_COLUMN_BYTES * input.coverage.columns.len()
             + size_of_val(&segment.excluded_files[..])
+            + (size_of::<RowAddress>() + 2 * RowAddress::FILTER_BYTES) * segment.deleted_rows.len()
             + size_of_val(&segment.hot_keys[..])
     });
     // Each lane reads one range of buckets, and has opened its next one.

@@ -57,9 +57,9 @@ pub struct Layout {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SegmentFile {
-    /// A digest of the file's id, which includes its version and its deleted rows.
+    /// A digest of the file's id, which includes its version, and any deleted rows that the segment omits.
     pub digest: Digest,
-    /// The rows that an unfiltered scan of it emits.
+    /// The rows that the segment stores.
     pub row_count: u64,
 }
 

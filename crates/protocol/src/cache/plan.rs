@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::piece::{BucketSet, ColumnId, EncodedManifest, HotKey, SegmentId};
+use super::piece::{BucketSet, ColumnId, EncodedManifest, HotKey, MAX_SEGMENT_FILE_COUNT, SegmentId};
 use crate::define_id;
 use crate::expr::Expr;
 use crate::plan::ScanId;
@@ -78,12 +78,28 @@ pub struct CacheCoverage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SegmentRead {
     pub segment: SegmentId,
-    /// The stored rows of all buckets, including those of `excluded_files`.
+    /// The stored rows of all buckets, including those of `excluded_files` and `deleted_rows`.
     pub row_count: u64,
     /// A bitmap by index in the segment's manifest, from the lowest bit. It may end before the last file.
     pub excluded_files: Vec<u64>,
+    /// The stored rows that the table no longer has, in ascending order.
+    pub deleted_rows: Vec<RowAddress>,
     /// The keys whose rows this segment spreads.
     pub hot_keys: Vec<HotKey>,
+}
+
+/// A row's position in its file, and that file's index in a segment's manifest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RowAddress(pub u64);
+
+impl RowAddress {
+    /// Bounds what a worker's filter takes for each of [`SegmentRead::deleted_rows`].
+    pub const FILTER_BYTES: usize = 16;
+
+    #[inline]
+    pub fn new(file_index: u32, position: u64) -> Self {
+        Self(position * MAX_SEGMENT_FILE_COUNT as u64 + u64::from(file_index))
+    }
 }
 
 define_id! {
@@ -129,6 +145,8 @@ pub struct CacheFill {
     pub columns: Vec<ColumnId>,
     /// Each worker stores those that it owns, empty ones included.
     pub buckets: BucketSet,
+    /// Whether the files can get deleted rows, which only their stored positions identify.
+    pub stores_positions: bool,
 }
 
 /// The input has the columns of a scan. Its last two are the `Int32` index of each row's file in the segment's

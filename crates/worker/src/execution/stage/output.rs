@@ -152,6 +152,7 @@ impl<'a> StageRunner<'a> {
                 types: root.node.types[..fill.columns.len()].to_vec(),
                 keys: assignment.keys.iter().map(|key| key.column).collect(),
                 buckets: buckets.clone(),
+                stores_positions: fill.stores_positions,
             };
             CacheWriter::new(&execution.config.partition_cache, context, spec)
         };
