@@ -36,6 +36,12 @@ impl CodedColumn {
         Self::encode_array(array)
     }
 
+    /// Whether [`Self::concatenate`] only copies codes, and materializes no value.
+    pub fn have_common_line(columns: &[&Self]) -> bool {
+        let parts = columns.iter().map(|column| column.as_codes()).collect::<Option<Vec<_>>>();
+        parts.is_some_and(|parts| find_common_line(&parts).is_some())
+    }
+
     /// Takes the set bits of `mask` from `if_set` and the other rows from `if_unset`, if one narrow mapping covers both.
     pub fn try_merge(mask: &BooleanBuffer, if_set: &Self, if_unset: &Self) -> Option<Self> {
         let parts = [if_set.as_codes()?, if_unset.as_codes()?];
@@ -51,21 +57,27 @@ fn allocate_codes(parts: &[&Codes]) -> Vec<u32> {
     Vec::with_capacity(parts.iter().map(|part| part.codes.len()).sum())
 }
 
-/// Returns the rows of `parts` without their NULLs, unless a mapping is not linear or the codes exceed 32 bits.
-fn concatenate_linear(parts: &[&Codes]) -> Option<Codes> {
-    let get_line = |part: &&Codes| match part.mapping {
-        // The step of a constant constrains nothing.
-        Mapping::Linear { base, step, .. } => Some((base, if part.max_code == 0 { 0 } else { step })),
-        Mapping::Dictionary(_) => None,
-    };
-    let lines = parts.iter().map(get_line).collect::<Option<Vec<_>>>()?;
+/// Returns the base and the step of a linear mapping. The step of a constant is 0, since it constrains nothing.
+fn get_line(part: &Codes) -> Option<(i64, u64)> {
+    let Mapping::Linear { base, step, .. } = part.mapping else { return None };
+    Some((base, if part.max_code == 0 { 0 } else { step }))
+}
+
+/// Returns the base, the step and the greatest code of a linear mapping that covers `parts` in 32 bits.
+fn find_common_line(parts: &[&Codes]) -> Option<(i64, u64, u32)> {
+    let lines = parts.iter().map(|part| get_line(part)).collect::<Option<Vec<_>>>()?;
     let base = lines.iter().map(|line| line.0).min()?;
     let step =
         lines.iter().fold(0, |gcd, line| compute_gcd(compute_gcd(gcd, line.1), line.0.abs_diff(base))).max(1);
     let max = parts.iter().filter_map(|part| part.get_range()).map(|range| range.max).max()?;
-    let max_code = u32::try_from((max as i64).abs_diff(base) / step).ok()?;
-    let mut codes = allocate_codes(parts);
-    for (part, (part_base, part_step)) in parts.iter().zip(lines) {
+    Some((base, step, u32::try_from((max as i64).abs_diff(base) / step).ok()?))
+}
+
+/// Returns the rows of `parts` without their NULLs, if they have a common linear mapping.
+fn concatenate_linear(parts: &[&Codes]) -> Option<Codes> {
+    let ((base, step, max_code), mut codes) = (find_common_line(parts)?, allocate_codes(parts));
+    for part in parts {
+        let (part_base, part_step) = get_line(part)?;
         let (addend, factor) = ((part_base.abs_diff(base) / step) as u32, (part_step / step) as u32);
         vectorize!(
             codes.extend(part.codes.iter().map(move |&code| code.wrapping_mul(factor).wrapping_add(addend)))

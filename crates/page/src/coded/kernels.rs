@@ -2,6 +2,7 @@
 //!
 //! An index beyond its table gives an arbitrary entry, so no kernel's memory safety depends on a code.
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::hint::select_unpredictable;
 
@@ -44,6 +45,11 @@ fn list_words(bits: &BooleanBuffer) -> Vec<u64> {
     bits.bit_chunks().iter_padded().take(bits.len().div_ceil(64)).collect()
 }
 
+/// Like [`BooleanBuffer::count_set_bits`], but with the CPU's instruction for it.
+pub(super) fn count_bits(bits: &BooleanBuffer) -> usize {
+    vectorize!(bits.bit_chunks().iter_padded().map(|word| word.count_ones() as usize).sum())
+}
+
 /// Returns `table[index]` for each of `indexes`. It is fastest if the table is small, or the indexes ascend slowly.
 pub fn gather_codes(table: &[u32], indexes: &[u32]) -> Vec<u32> {
     gather_codes_with(detect_instruction_set(), table, indexes)
@@ -77,13 +83,15 @@ fn append_entries(table: &[u32], indexes: &[u32], output: &mut Vec<u32>) {
 
 /// Returns `bits[index]` for each of `indexes`.
 pub fn gather_bits(bits: &BooleanBuffer, indexes: &[u32]) -> BooleanBuffer {
-    let bytes = bits.sliced();
-    let (whole_words, tail) = bytes[..bits.len().div_ceil(8)].as_chunks();
-    let last_word = std::array::from_fn(|index| tail.get(index).copied().unwrap_or(0));
-    let table = Vec::from_iter(whole_words.iter().copied().chain([last_word]).map(u32::from_le_bytes));
+    let (bytes, word_count) = (bits.sliced(), bits.len().div_ceil(32));
+    // A table may be far larger than `indexes`, so it is copied only if it does not consist of aligned words.
+    let table = match bytes.get(..4 * word_count).map(bytemuck::try_cast_slice::<u8, u32>) {
+        Some(Ok(words)) if cfg!(target_endian = "little") => Cow::Borrowed(words),
+        _ => Cow::Owned(list_half_words(bits)),
+    };
     let mut word_indexes = Vec::new();
     vectorize!(word_indexes.extend(indexes.iter().map(|index| index / u32::BITS)));
-    let mut words = gather_codes(&table[..bits.len().div_ceil(32)], &word_indexes);
+    let mut words = gather_codes(&table[..word_count], &word_indexes);
     vectorize!(
         words.iter_mut().zip(indexes).for_each(|(word, index)| *word = *word >> (index % u32::BITS) & 1)
     );
@@ -179,7 +187,7 @@ impl<'a> CodeFilter<'a> {
             instruction_set: detect_instruction_set(),
             rows,
             words: list_words(rows),
-            kept_count: rows.count_set_bits(),
+            kept_count: count_bits(rows),
             listed_rows: OnceCell::new(),
         }
     }

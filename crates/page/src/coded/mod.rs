@@ -14,6 +14,7 @@ use plimsoll_protocol::Result;
 
 pub use self::column::{CodedColumn, Codes, Mapping};
 pub use self::distinct::DistinctRows;
+use self::kernels::count_bits;
 pub use self::kernels::{expand_bits, gather_bits, gather_codes, select_code_range, set_code_bits};
 use crate::{Batch, MAX_BATCH_BYTES, Strings, get_decoded_width};
 
@@ -47,7 +48,7 @@ impl CodedBatch {
     }
 
     pub fn count_selected_rows(&self) -> usize {
-        self.selection.as_ref().map_or(self.row_count, BooleanBuffer::count_set_bits)
+        self.selection.as_ref().map_or(self.row_count, count_bits)
     }
 
     /// Returns the selection as a bitmap, even if it has all rows.
@@ -68,7 +69,7 @@ impl CodedBatch {
     pub fn retain_rows(mut self, rows: &BooleanBuffer) -> Self {
         assert_eq!(rows.len(), self.row_count, "the length of rows differs from row_count");
         let rows = self.selection.map_or_else(|| rows.clone(), |selection| &selection & rows);
-        self.selection = Some(rows).filter(|rows| rows.count_set_bits() < self.row_count);
+        self.selection = Some(rows).filter(|rows| count_bits(rows) < self.row_count);
         self
     }
 
@@ -98,7 +99,7 @@ impl CodedBatch {
     /// Removes the unselected rows. Codes stay codes.
     pub fn compact(self) -> Self {
         let Some(selection) = &self.selection else { return self };
-        Self::new(CodedColumn::filter_columns(&self.columns, selection), selection.count_set_bits())
+        Self::new(CodedColumn::filter_columns(&self.columns, selection), count_bits(selection))
     }
 
     /// Removes the unselected rows if they are most of the batch.

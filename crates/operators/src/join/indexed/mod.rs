@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use plimsoll_memory::{Reservation, Revocable, get_allocation_bytes};
+use plimsoll_memory::{Reservation, Revocable, Usage, get_allocation_bytes};
 use plimsoll_page::format::MAX_PAGE_BYTES;
 use plimsoll_page::{Batch, CodedBatch};
 use plimsoll_protocol::Result;
@@ -149,10 +149,13 @@ impl Source for IndexedJoin {
     fn step(&self, _: &mut dyn Output) -> Result<Step> {
         let (state, plan) = (&mut *self.state.lock(), &self.join.plan);
         let State::Collecting(batches, reservation) = state else { return Ok(Step::Finished) };
-        let row_count = batches.iter().map(|batch| batch.row_count).sum();
-        let collected_bytes = reservation.get_bytes();
-        if row_count > 0
-            && reservation.try_grow_revoking(IndexedTable::bound_build_bytes(plan, row_count))
+        // Ranges are sized by the peak of the node's own consumer, so the temporary memory has another.
+        let (collected_bytes, mut temporary) =
+            (reservation.get_bytes(), self.join.context.memory.create_reservation(Usage::Stream));
+        if !batches.is_empty()
+            && let (added_bytes, temporary_bytes) = IndexedTable::bound_build_bytes(batches)
+            && reservation.try_grow_revoking(added_bytes)
+            && temporary.try_grow_revoking(temporary_bytes)
             && let Some(table) = IndexedTable::try_build(plan, batches)
         {
             batches.clear();
@@ -162,6 +165,7 @@ impl Source for IndexedJoin {
                 State::Resident(Arc::new(ResidentTable { table, _reservation: reservation.split(bytes) }));
             return Ok(Step::Finished);
         }
+        drop(temporary);
         reservation.shrink_to(collected_bytes);
         self.move_rows(state, true).map(|()| Step::Finished)
     }

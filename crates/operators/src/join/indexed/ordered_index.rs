@@ -147,6 +147,11 @@ impl OrderedIndex {
         while !pending.is_empty() && step_count <= MAX_CHAIN_LENGTH {
             let mut count = 0;
             for position in 0..pending.len() {
+                if let Some(&later) = pending.get(position + PREFETCH_DISTANCE) {
+                    let row = rows[later as usize] as usize;
+                    prefetch(own_hashes.as_ptr().wrapping_add(row));
+                    prefetch(previous_rows.as_ptr().wrapping_add(row));
+                }
                 let index = pending[position] as usize;
                 let row = rows[index];
                 let (is_match, previous_row) =

@@ -31,13 +31,32 @@ fn hash_columns<'a>(columns: impl Iterator<Item = &'a CodedColumn>, row_count: u
     hash_rows(&Vec::from_iter(columns.map(CodedColumn::to_array)), row_count)
 }
 
+fn list_parts(batches: &[CodedBatch], column: usize) -> Vec<&CodedColumn> {
+    batches.iter().map(|batch| &batch.columns[column]).collect()
+}
+
 impl IndexedTable {
-    /// Returns the most memory that [`Self::try_build`] takes for `row_count` rows, beyond that of its batches.
-    pub fn bound_build_bytes(plan: &JoinPlan, row_count: usize) -> usize {
-        let widths = plan.sides[BUILD].types.iter().map(|data_type| get_decoded_width(data_type) + 5);
-        let get_bytes = |width: usize| get_allocation_bytes(width * row_count) + 2 * ARRAY_OVERHEAD_BYTES;
-        OrderedIndex::compute_bytes(row_count)
-            + widths.clone().chain(widths.max()).map(get_bytes).sum::<usize>()
+    /// Returns the most by which the table of `batches` exceeds them, and the further memory that building it takes.
+    pub fn bound_build_bytes(batches: &[CodedBatch]) -> (usize, usize) {
+        let row_count: usize = batches.iter().map(|batch| batch.row_count).sum();
+        let get_bytes =
+            |row_bytes: usize| get_allocation_bytes(row_bytes * row_count) + 2 * ARRAY_OVERHEAD_BYTES;
+        let (mut added_bytes, mut code_bytes, mut max_array_bytes) =
+            (OrderedIndex::compute_bytes(row_count) + get_bytes(1), 0, 0);
+        for column in 0..batches[0].columns.len() {
+            let parts = list_parts(batches, column);
+            added_bytes += get_allocation_bytes(row_count.div_ceil(4));
+            if CodedColumn::have_common_line(&parts) {
+                code_bytes += get_bytes(size_of::<u32>());
+            } else {
+                // The values may get codes of their own.
+                let array_bytes =
+                    get_bytes(get_decoded_width(parts[0].get_type())) + get_bytes(size_of::<u32>());
+                (added_bytes, max_array_bytes) =
+                    (added_bytes + array_bytes, array_bytes.max(max_array_bytes));
+            }
+        }
+        (added_bytes, code_bytes + max_array_bytes)
     }
 
     /// `batches` are not empty, and have no selection and no key that matches nothing.
@@ -49,9 +68,7 @@ impl IndexedTable {
         }
         let index = OrderedIndex::try_build(hashes)?;
         let concatenate_column = |column: usize| {
-            match CodedColumn::concatenate(&Vec::from_iter(
-                batches.iter().map(|batch| &batch.columns[column]),
-            )) {
+            match CodedColumn::concatenate(&list_parts(batches, column)) {
                 // Each lookup would otherwise copy the array to remove its NULLs.
                 column @ CodedColumn::Array(_) if column.get_nulls().is_some() => {
                     column.look_up_rows(&(0..row_count as u32).collect())
