@@ -53,7 +53,8 @@ def test_partition_cache_follows_deletion_vectors(table, log, first_file):
 
 
 def list_segment_ids(table):
-    sql = f"SELECT DISTINCT segment_id FROM system.partition_cache WHERE table_name LIKE '%{table.name.split('.')[-1]}'"
+    name = table.name.split(".")[-1]
+    sql = f"SELECT DISTINCT segment_id FROM system.partition_cache WHERE table_name LIKE '%{name}'"
     return set(table.cluster.fetch_rows(sql))
 
 

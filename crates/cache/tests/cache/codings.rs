@@ -40,3 +40,20 @@ fn typical_columns_are_read_in_few_bits() {
         assert!(bits < f64::from(*max_bits), "{name}: {bits} bits");
     }
 }
+
+#[test]
+fn values_at_the_bounds_of_each_width_round_trip() {
+    let mut columns: Vec<ArrayRef> = vec![Arc::new(Int64Array::from_iter_values(0..300))];
+    for span in [1, 8, 16, 31, 32, 33, 63].into_iter().flat_map(|width| [(1u64 << width) - 1, 1 << width]) {
+        for base in [i64::MIN, -1, i64::MAX.wrapping_sub(span as i64)] {
+            let get_value = |row: usize| base.wrapping_add([0, span, 1, span - 1, span][row % 5] as i64);
+            columns.push(Arc::new(Int64Array::from_iter(
+                (0..300).map(|row| (row != 7).then(|| get_value(row))),
+            )));
+        }
+    }
+    let worker = TestWorker::start_worker();
+    let segment = Segment::new("a", columns, &BucketSet::from_iter([0]), false);
+    worker.fill_segment(&segment).unwrap();
+    worker.check_segment(&segment).unwrap();
+}
