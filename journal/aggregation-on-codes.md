@@ -17,15 +17,20 @@ and vary by about 15%. Bytes and rows repeat within 1%.
 |---|---|---|---|---|
 | Before | 45 | 16.3 | 1,605,000 | 9.0 |
 | Prefetching 256 rows ahead within the update loop, in place of a pass before each block | 42 | 16.3 | 1,604,000 | 9.0 |
-| Addresses in a pass of their own, and loaded four at a time; and small tables allocated early | 35 | 11.6 | 1,430,000 | 8.3 |
-| States of 8 bytes with carries instead of 16, without early allocation | 36 | 11.7 | 1,616,000 | 7.6 |
-| All of them | 36 | 7.4 | 1,443,000 | 6.9 |
+| Addresses in a pass of their own, and loaded four at a time; and small tables allocated early | 35 * | 11.6 | 1,430,000 | 8.3 |
+| States of 8 bytes with carries instead of 16, without early allocation | 36 * | 11.7 | 1,616,000 | 7.6 |
+| All of them | 36 * | 7.4 | 1,443,000 | 6.9 |
+
+\* These omit the pass that finds addresses, about 16 ms, which the `edit` profile attributes to `Map::fold`. We noticed only in release builds, at a load average of 110: finding addresses and updating took
+18 and 35 ms, where c4c2470c's prefetching and updating took 15 and 40, and all aggregation took 107 ms against 113. **The gain is memory and bytes, and hardly any CPU time.** The whole query took 435 ms a worker
+against 485, at a load average of 200, so the aim of four times the prototype's CPU time is not met. Our guess is that the directory, of 32 bytes a segment, leaves the cache between batches.
+An array of only the segments' addresses would be a quarter of its size, and is the next thing to try. On plain batches, `measure_aggregation` was 0.5 to 2.5 ns a row slower in wall time, in one run on the loaded machine.
 
 - **Codes.** A key's term and a field's operand are affine in a linear code, so the kernels for `i32` values take codes too, and there is one set of aggregates. If at most a sixteenth of a batch is
   unselected, those rows get an operand of 0 and a selected row's slot. Other batches are compacted, and so is any batch that the layout does not cover, so unselected values never shape a layout.
   With codes and one-word operands, finding ranges and building slot numbers and operands takes about 11 ms instead of 22.
 - **Carries.** A count, two sums and a maximum fit in 64 bits only with room for about 32 rows. The median group has 11, and a tenth have over 31. A full slot moves the top 4 bits of each sum to a 16-bit carry,
-  which a segment gets after 8 overflows. That costs about 4 ms, which the smaller table repays.
+  which a segment gets after 8 overflows. With the update loop of the second row, that took 52 ms against 42.
 - **Early allocation.** Segments were allocated after about 32 of their groups had gone to the hash table, which then kept 4.3 MiB to the end, and sent those groups twice. A table whose whole layout is small now earns a segment for every 16 rows.
   It does not when it merges state rows: a relay gets a sparse twentieth of the keys, and would allocate all segments for them.
 - **Order of emission.** Widened segments are emitted last, so the pages of the others are packed without the hot groups' widths.
@@ -48,12 +53,15 @@ A stand-alone loop over `route_day`'s rows, in the cache's order, gave these ns 
 
 Three of its partial aggregations were hashed because a sum's terms had 64 bits, and two because 3,000 branch ids were spread over 31 bits.
 
-| Change | Aggregation in all 8 queries, ms | Effect |
+| Change | Symbols of `aggregate` in all 8 queries, ms | Effect |
 |---|---|---|
 | On codes, with the changes above | 354 | |
 | A wide sum is two fields, for the low 32 bits and for the rest | 267 | |
 | Dictionaries for thousands of integers, looked up once for each distinct value of a batch | 267 | The tables fell from 6.1 and 12.4 MiB to 0.9 and 1.3, but the lookups cost what hashing had |
 | Looking up each row in the dictionary's own table | 246 | Those two tables send 2.2 and 1.3 rows for each group, where hashing sent 1 |
+
+These runs had falling loads, from 97 to 60, and omit code that was not inlined. In one checked run of each whole query, with the coded cache reads and joins too, all 8 took 3,015 ms a worker against 3,350 at c04211a0.
+`branch_month`, `holder_spending` and `category_channel` were 3% to 10% slower.
 
 `terminal_exposure`, with 200,000 sparse groups and a maximum of over 64 bits, still takes a hash table of 32 MiB.
 
