@@ -107,6 +107,10 @@ fn simulate(seed: u64, bug: Option<PlantedBug>) -> String {
         world.step();
     }
     world.run_for(Duration::from_millis(MAX_FAULT_MS) + Duration::from_secs(15));
+    // Queries with steps run longer, so restarts may still be waiting, and would preempt the burst.
+    if seed >= FIRST_STEP_SEED {
+        world.run_until_answered();
+    }
 
     let burst: Vec<_> = (0..12)
         .map(|index| world.submit_query(index % size.0, "cy", draw_statement(random, may_share)))
