@@ -167,15 +167,19 @@ fn is_saturating(Execution { unit, run, .. }: &Execution) -> bool {
 
 /// Behind a more urgent compatible execution, a unit would hardly progress, and could no longer be merged. It also waits
 /// for the merge that a compatible one leads: two merges would plan for the same units, and only one would get them.
-/// Tasks do not wait behind a streaming execution, which leaves each worker idle while it waits for the slowest.
-fn is_held(workload: &Workload, execution: &Execution, profile: SharingProfile) -> bool {
+/// A streaming execution leaves each worker idle while it waits for the slowest. So tasks wait behind it only while their
+/// merge would be offered it, and could yield to it again and again.
+fn is_held(workload: &Workload, execution: &Execution, profile: SharingProfile, now: Duration) -> bool {
     let unit = &execution.unit;
     let may_wait = !is_overdue(workload, unit);
     workload.executions.values().any(|other| {
         let mut offered = other.unit.merging.pending.iter().flat_map(|(request, _)| &request.units);
         let is_ahead = execution.run.is_none()
             && is_saturating(other)
-            && (other.unit.plan.decoded.has_tasks() || !unit.plan.decoded.has_tasks())
+            && (other.unit.plan.decoded.has_tasks()
+                || !unit.plan.decoded.has_tasks()
+                || other.run.is_none()
+                || has_barely_started(workload, other, now))
             && other.unit.get_priority() < unit.get_priority();
         offered.any(|(id, _)| *id == unit.id)
             || may_wait
@@ -216,7 +220,7 @@ impl Merger {
             let Some(profile) = SharingProfile::from_execution(workload, leader) else {
                 return Some(leader_id);
             };
-            if is_held(workload, leader, profile) {
+            if is_held(workload, leader, profile, now) {
                 continue;
             }
             if leader.unit.merging.examined_arrival_count != self.arrival_count {

@@ -176,6 +176,11 @@ fn promises_hold_with_steps_under_random_faults() {
 }
 
 #[test]
+fn a_leader_with_tasks_yields_to_a_streaming_unit_only_once() {
+    run_seed(FIRST_STEP_SEED + 1383, None).unwrap();
+}
+
+#[test]
 fn planted_bugs_in_steps_are_caught() {
     for (bug, expected_message) in [
         (PlantedBug::InheritOutputsTwice, "a wrong result is published"),
