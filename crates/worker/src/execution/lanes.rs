@@ -290,11 +290,10 @@ impl Lanes {
         let max_bytes = self.source_context.memory.get_max_scratch_bytes()
             + self.execution.scheduler.get_max_static_bytes();
         let condition_bytes = self.get_condition_scratch_bytes().min(max_bytes.saturating_sub(scratch_bytes));
-        let is_boosted = self.execution.is_boosted(self.stage);
         let spec = TaskSpec {
             task_group: self.execution.get_resources(self.stage).task_group.clone(),
             kind,
-            is_boosted,
+            boost: self.execution.get_stage(self.stage).boost.clone(),
             stage: self.stage,
             scratch_bytes: scratch_bytes + condition_bytes,
             has_condition_scratch: condition_bytes > 0,
@@ -306,9 +305,6 @@ impl Lanes {
                 Lane { task, index, condition_bytes, stopped, runtime, credit_wait_time: Default::default() };
             let result = pipeline.execute(&lane, source_context, |output| produce(&lane, output));
             clear_pattern_cache();
-            if is_boosted {
-                lanes.execution.add_boosted_time(lanes.stage, task.get_held_time());
-            }
             Ok((result, lanes.record_task_waits(&lane)))
         });
         let (mut result, recorded_time) = outcome.await?;

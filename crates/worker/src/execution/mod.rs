@@ -40,6 +40,7 @@ use plimsoll_protocol::failure::Resource;
 use plimsoll_protocol::plan::{Node, NodeKind, ScanId, StageId};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::sharing::MemberSet;
+use plimsoll_protocol::steps::Step;
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use plimsoll_scan::TableStorage;
 use plimsoll_spill::{DISK_OUTAGE_TIMEOUT, SpillDirectory, SpillSpace};
@@ -54,7 +55,7 @@ use self::progress::ProgressReporter;
 use self::retained::OutputsHandle;
 pub use self::retained::RetainedOutputs;
 use self::stage::{FilterRegistry, StageRunner};
-use crate::scheduler::{CpuCounters, TaskGroup, TaskOwner, TaskScheduler};
+use crate::scheduler::{Boost, CpuCounters, TaskGroup, TaskOwner, TaskScheduler};
 
 /// How often a revocation is repeated while what it needs is locked or in use.
 const REVOCATION_INTERVAL: Duration = Duration::from_millis(2);
@@ -168,6 +169,7 @@ impl Executor {
             state.report_failure(error, None);
         }
         state.inherit_inputs();
+        state.boost_step(Step::Input);
         state.open_subscriptions();
         state.count_spool_readers();
         state.detach_roots();
@@ -225,6 +227,9 @@ impl Execution {
             }
             StageCommand::SetHotKeys { stage, hashes } => drop(state.get_stage(stage).hot_hashes.set(hashes)),
             StageCommand::PlaceMerge(order) => {
+                // Some workers have committed, or are about to, and then wait for this one's task.
+                state.boost_step(Step::Task);
+                state.boost_step(Step::Merge);
                 if let Err(error) = state.exchange_owner.run(|| state.place_merge(order)) {
                     state.report_failure(error, None);
                 }
@@ -236,7 +241,10 @@ impl Execution {
                 }
             }
             StageCommand::SetSuspended(value) => _ = state.is_suspended.send_replace(value),
-            StageCommand::FinishReading => state.has_read_input.store(true, Relaxed),
+            StageCommand::FinishReading => {
+                state.has_read_input.store(true, Relaxed);
+                state.boost_step(Step::Task);
+            }
         }
     }
 
@@ -312,8 +320,7 @@ struct StageState {
     feeds_limit: AtomicBool,
     /// Set once this worker's partition has succeeded, before that is reported.
     finished: SetOnce<()>,
-    /// The CPU time for which its tasks have run ahead of other executions.
-    boosted_nanoseconds: AtomicU64,
+    boost: Arc<Boost>,
     /// Fires when no consumer needs more of the stage's rows.
     closed: CancellationToken,
     dropped: CancellationToken,

@@ -1,6 +1,5 @@
 //! What the stages of a plan with [steps](plimsoll_protocol::steps) wait for on this worker, and which run ahead.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use plimsoll_protocol::plan::{Output, StageId};
@@ -9,7 +8,7 @@ use plimsoll_protocol::steps::Step;
 use super::ExecutionState;
 
 /// The CPU time on each thread for which a stage runs ahead. A merge that needs more is no mere barrier.
-const MAX_BOOSTED_TIME: Duration = Duration::from_millis(250);
+const MAX_BOOSTED_TIME: Duration = Duration::from_millis(500);
 
 impl ExecutionState {
     /// Whether `stage` keeps its rows in the execution's [retained outputs](super::retained).
@@ -46,17 +45,10 @@ impl ExecutionState {
             && stages.all(|stage| stage.finished.initialized() || stage.dropped.is_cancelled())
     }
 
-    /// Whether all workers wait for `stage`, as they do for a task once no range is pending.
-    pub(super) fn is_boosted(&self, stage: StageId) -> bool {
-        let used_time = Duration::from_nanos(self.stages[stage].boosted_nanoseconds.load(Relaxed));
-        self.spec
-            .plan
-            .get_step(stage)
-            .is_some_and(|step| step != Step::Task || self.has_read_input.load(Relaxed))
-            && used_time < MAX_BOOSTED_TIME * self.config.thread_count as u32
-    }
-
-    pub(super) fn add_boosted_time(&self, stage: StageId, duration: Duration) {
-        self.stages[stage].boosted_nanoseconds.fetch_add(duration.as_nanos() as u64, Relaxed);
+    /// Lets the stages of `step` run ahead, because other workers wait for them.
+    pub(super) fn boost_step(&self, step: Step) {
+        for stage in self.spec.plan.iterate_step_stages(step) {
+            self.stages[stage].boost.set_limit(MAX_BOOSTED_TIME * self.config.thread_count as u32);
+        }
     }
 }

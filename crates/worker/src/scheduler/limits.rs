@@ -329,7 +329,7 @@ mod tests {
             kind: TaskKind::Scan,
             stage: StageId(0),
             scratch_bytes,
-            is_boosted: false,
+            boost: Arc::default(),
             has_condition_scratch: false,
         }
     }

@@ -47,7 +47,7 @@ pub use self::users::TaskOwner;
 
 /// The time that a task runs before it considers yielding, which amortizes the switch and the cold caches.
 const TIME_SLICE: Duration = Duration::from_millis(1);
-/// A task loses its boost after this long, so that an exploding join cannot abuse it.
+/// A draining task loses its boost after this long, so that an exploding join cannot abuse it.
 const MAX_BOOST_TIME: Duration = Duration::from_millis(20);
 /// How long the oldest request for pool scratch may wait.
 const POOL_SCRATCH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -154,8 +154,7 @@ pub enum TaskKind {
 pub struct TaskSpec {
     pub task_group: Arc<TaskGroup>,
     pub kind: TaskKind,
-    /// Whether it runs ahead of the more urgent queries of its class, as every [`TaskKind::Drain`] does.
-    pub is_boosted: bool,
+    pub boost: Arc<Boost>,
     /// Later stages run first.
     pub stage: StageId,
     pub scratch_bytes: usize,
@@ -164,9 +163,27 @@ pub struct TaskSpec {
     pub has_condition_scratch: bool,
 }
 
-impl TaskSpec {
-    fn runs_ahead(&self) -> bool {
-        self.is_boosted || self.kind == TaskKind::Drain
+/// The CPU time for which some tasks run ahead of the more urgent queries of their class, as a [`TaskKind::Drain`] does.
+#[derive(Default)]
+pub struct Boost {
+    limit_nanoseconds: AtomicU64,
+    used_nanoseconds: AtomicU64,
+}
+
+impl Boost {
+    /// It also applies to the tasks that are queued. A repeated call adds nothing.
+    pub fn set_limit(&self, cpu_time: Duration) {
+        self.limit_nanoseconds.store(cpu_time.as_nanos() as u64, Relaxed);
+    }
+
+    fn is_active(&self) -> bool {
+        self.used_nanoseconds.load(Relaxed) < self.limit_nanoseconds.load(Relaxed)
+    }
+
+    fn charge_time(&self, cpu_time: Duration) {
+        if self.is_active() {
+            self.used_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
+        }
     }
 }
 
@@ -255,7 +272,7 @@ impl TaskScheduler {
             });
             Box::new(move || drop(sender.send(result)))
         });
-        let (is_boosted, sequence) = (spec.runs_ahead(), self.next_sequence.fetch_add(1, Relaxed));
+        let (is_boosted, sequence) = (spec.kind == TaskKind::Drain, self.next_sequence.fetch_add(1, Relaxed));
         let (spec, request) = (Arc::new(spec), StartRequest::default());
         let claim_signal = request.claim_signal.clone();
         let (start, action) = (Some(request), Action::Start(job));
@@ -553,7 +570,7 @@ impl Task {
 
     /// Queues for a CPU. If that goes to a task that may run nested, leaves the queue again.
     fn requeue(&self, mut state: MutexGuard<State>, may_nest: bool) -> Turn {
-        let is_boosted = self.spec.runs_ahead() && self.get_held_time() < MAX_BOOST_TIME;
+        let is_boosted = self.spec.kind == TaskKind::Drain && self.get_held_time() < MAX_BOOST_TIME;
         let (spec, action) = (self.spec.clone(), Action::Resume(self.resumption.clone()));
         let (branch_group, sequence) = (self.branch_group.borrow().clone(), self.sequence);
         state.queue.push(Waiter { spec, branch_group, sequence, start: None, is_boosted, action });
@@ -600,6 +617,7 @@ impl Task {
             self.blocked_time.update(|time| time + timer.measure_blocked_time(cpu_time));
         }
         task_group.cpu_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
+        self.spec.boost.charge_time(cpu_time);
         if let Some(branch_group) = self.branch_group.borrow().as_ref().filter(|_| held_time.is_some()) {
             branch_group.branch_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
         }
@@ -642,7 +660,7 @@ mod tests {
             kind: TaskKind::Scan,
             stage: StageId(0),
             scratch_bytes: 1,
-            is_boosted: false,
+            boost: Arc::default(),
             has_condition_scratch: false,
         });
         let action = Action::Resume(Arc::default());

@@ -146,7 +146,7 @@ impl<T> Queue<T> {
                 self.shares.is_exhausted(priority.class, now - task_group.start_time),
                 *debt,
                 priority.class,
-                !is_boosted,
+                !is_boosted && !waiters.iter().any(|waiter| waiter.spec.boost.is_active()),
                 !task_group.is_short(),
                 priority.deadline,
                 level,
@@ -208,7 +208,7 @@ mod tests {
             kind,
             stage: StageId(0),
             scratch_bytes,
-            is_boosted: false,
+            boost: Arc::default(),
             has_condition_scratch: false,
         });
         queue.push(Waiter {
@@ -234,6 +234,20 @@ mod tests {
         submit(&mut queue, "drain", QueryClass::Long, 4, TaskKind::Drain, MIB);
         let names: Vec<_> = std::iter::from_fn(|| pop_name(&mut queue)).collect();
         assert_eq!(names, ["drain", "early scan", "late scan"]);
+    }
+
+    #[test]
+    fn a_boost_applies_to_a_queued_task_until_its_time_is_used() {
+        let mut queue = Queue::new(2, 64 * MIB);
+        submit(&mut queue, "early", QueryClass::Long, 1, TaskKind::Produce, MIB);
+        submit(&mut queue, "late", QueryClass::Long, 2, TaskKind::Produce, MIB);
+        let boost = queue.lists[1].waiters[0].spec.boost.clone();
+        boost.set_limit(Duration::from_millis(5));
+        let (waiter, _) = queue.pop(Instant::now()).unwrap();
+        assert_eq!(waiter.action, "late");
+        boost.charge_time(Duration::from_millis(5));
+        queue.push(Waiter { start: None, ..waiter });
+        assert_eq!(pop_name(&mut queue), Some("early"));
     }
 
     /// Runs slices of 1 ms at the time `now`, and returns how many went to the short query.

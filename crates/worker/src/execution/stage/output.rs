@@ -191,7 +191,7 @@ impl<'a> StageRunner<'a> {
         let task = TaskSpec {
             task_group: self.execution.get_resources(self.id).task_group.clone(),
             kind: TaskKind::Drain,
-            is_boosted: false,
+            boost: self.execution.get_stage(self.id).boost.clone(),
             stage: self.id,
             scratch_bytes: SOURCE_SCRATCH_BYTES,
             has_condition_scratch: false,
