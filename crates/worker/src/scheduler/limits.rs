@@ -397,7 +397,12 @@ mod tests {
         let started_counts = [6, 5, 4, 3, 2, 7].map(|deadline| {
             let scan = create_scan(&pool, QueryClass::Medium, MIB);
             scan.task_group.set_priority(Priority { class: QueryClass::Long, deadline });
-            let drain = TaskSpec { kind: TaskKind::Drain, task_group: scan.task_group.clone(), ..scan };
+            let drain = TaskSpec {
+                kind: TaskKind::Drain,
+                task_group: scan.task_group.clone(),
+                boost: Arc::default(),
+                ..scan
+            };
             [scan, drain].map(|spec| {
                 let start_task = |sequence| limits.try_start(&spec, sequence, &mut StartRequest::default());
                 sequences.by_ref().take(2).filter_map(start_task).count()
