@@ -18,7 +18,7 @@ use super::admission::Admission;
 use super::execution::{Execution, Unit, UnitId};
 use super::plan::{CacheUsage, Plan};
 use super::priority::PriorityState;
-use super::query::{Phase, Query, Submission};
+use super::query::{Obstacle, Phase, Query, Submission};
 use super::workload::Workload;
 use super::{Directive, Effect};
 
@@ -27,6 +27,8 @@ const RESTART_DIVISOR: u32 = 5;
 /// A merge that takes longer is abandoned, unless it is forced. A unit also waits this long for a forced group to be
 /// complete, and then for the plans of the queries that have arrived.
 const MERGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// It waits this much longer for their fills, which may themselves be waiting for its slots.
+const FORCED_FILL_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SharingMode {
@@ -342,7 +344,10 @@ fn list_offered_units(
         let is_expected = |query: &Query| {
             query.submission.sharing == sharing
                 && query.submitted_at < deadline
-                && matches!(query.phase, Phase::Planning(_))
+                && match query.phase {
+                    Phase::Blocked(Obstacle::CacheFill) => now < deadline + FORCED_FILL_TIMEOUT,
+                    phase => matches!(phase, Phase::Planning(_)),
+                }
         };
         if member_count < forced_count && (now < deadline || workload.queries.values().any(is_expected)) {
             return None;
