@@ -23,7 +23,10 @@ def main() -> int:
         with tempfile.TemporaryDirectory() as temporary_directory:
             directory = Path(options.work_dir or temporary_directory).absolute() / str(seed)
             report = check_history(directory, seed, options.steps, can_create_mount_namespace())
-        summary = f"seed {seed}: {report.answer_count} answers, {report.cached_count} from the cache"
+        summary = (
+            f"seed {seed}: {report.answer_count} answers, {report.cached_count} from the cache "
+            f"({report.moved_count} with moved ranges, {report.retried_count} after a retry)"
+        )
         print(*report.differences, f"{summary}, {len(report.differences)} differences", sep="\n", flush=True)
         has_differences |= bool(report.differences)
     return 1 if has_differences else 0

@@ -7,13 +7,15 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from faults.injection import copy_directory, overwrite_bytes, rotate_blocks, zero_bytes
+from faults.injection import copy_directory, overwrite_bytes, pause_process, rotate_blocks, zero_bytes
 from harness.cluster import Cluster
 from harness.mounts import start_in_namespace
 from harness.process import Process, run_command
 
 MIN_WORKER_COUNT, MAX_WORKER_COUNT = 2, 5
 COPY_TIMEOUT_SECONDS = 1.5
+# Longer than a coordinator waits for a silent worker of a short query.
+PAUSE_SECONDS = 3
 
 
 def get_cache_directory(worker: Process) -> Path:
@@ -31,6 +33,28 @@ class Workers:
         worker.kill()
         change_disk(get_cache_directory(worker))
         worker.start()
+        self.cluster.wait_for_workers(self.running)
+
+    def restart_two_workers(self) -> None:
+        """The second may fail while the queries recover from the loss of the first."""
+        workers = self.rng.sample(self.running, 2)
+        for worker in workers:
+            worker.kill()
+            time.sleep(self.rng.uniform(0, 0.1))
+        for worker in workers:
+            worker.start()
+        self.cluster.wait_for_workers(self.running)
+
+    def stall_workers(self) -> None:
+        """Stop one worker after another too briefly for a fault, so that their ranges move."""
+        for worker in self.rng.choices(self.running, k=4):
+            for _ in pause_process(worker):
+                time.sleep(self.rng.uniform(0, 0.15))
+
+    def pause_worker(self) -> None:
+        """The worker then goes on with a task that has been fenced."""
+        for _ in pause_process(self.rng.choice(self.running)):
+            time.sleep(PAUSE_SECONDS)
         self.cluster.wait_for_workers(self.running)
 
     def restart_on_empty_disk(self) -> None:

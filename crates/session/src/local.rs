@@ -63,6 +63,7 @@ impl LocalExecutor {
             pool: pool.clone(),
             spill_directory,
             partition_cache: PartitionCache::create_disabled(),
+            min_range_row_count: 0,
             transport: None,
             storage,
             store,

@@ -82,6 +82,10 @@ pub struct WorkerConfig {
     #[arg(long, hide = true, value_name = "P")]
     pub refusal_probability: Option<f64>,
 
+    /// Divide no range of cached buckets that has this few rows. Smaller ranges are only slower, so it is for tests
+    #[arg(long, hide = true, value_name = "ROWS", default_value_t = 1 << 15)]
+    pub min_range_row_count: u32,
+
     /// Confine every exchange to its minimum reservation. It only slows queries down, so it is for tests
     #[arg(long, hide = true)]
     pub minimum_credit: bool,

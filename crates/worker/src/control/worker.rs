@@ -153,6 +153,7 @@ impl Worker {
                 pool: self.pool.clone(),
                 spill_directory: self.spill_directory.clone(),
                 partition_cache: self.partition_cache.clone(),
+                min_range_row_count: self.config.min_range_row_count,
                 transport: Some(self.transport.clone()),
                 store: store.clone(),
                 storage,

@@ -68,6 +68,8 @@ pub struct ExecutorConfig {
     pub partition_cache: Arc<PartitionCache>,
     /// Whether rows from the partition cache stay in coded batches.
     pub uses_codes: bool,
+    /// A range of buckets is not divided, for its estimated state or for balance, once it has this few stored rows.
+    pub min_range_row_count: u32,
     /// Without one, plans must have no exchanges.
     pub transport: Option<Arc<Transport>>,
     pub storage: TableStorage,

@@ -37,8 +37,6 @@ const FREE_MEMORY_DIVISOR: usize = 6;
 const TARGET_STATE_BYTES: RangeInclusive<usize> = 2 << 20..=8 << 20;
 /// Until the state of a range has been measured, each stored row counts as at least this much, whatever was estimated.
 const MIN_ROW_STATE_BYTES: u64 = 8;
-/// A range is not divided for the sake of its estimated state, or of balance, once it has this few stored rows.
-const MIN_RANGE_ROW_COUNT: u64 = 1 << 15;
 const MAX_GROWTH_FACTOR: usize = 4;
 
 struct LoopRead {
@@ -140,7 +138,7 @@ impl<'a> StageRunner<'a> {
         let state_bytes = estimated_state_bytes
             .saturating_mul(self.stage.width.into())
             .max(MIN_ROW_STATE_BYTES * row_count);
-        let min_bucket_count = compute_bucket_count(MIN_RANGE_ROW_COUNT, row_count);
+        let min_bucket_count = compute_bucket_count(execution.config.min_range_row_count.into(), row_count);
         let bucket_loop = &BucketLoop {
             execution,
             id: reads[0].scan,
