@@ -129,6 +129,9 @@ def test_only_plans_that_can_claim_ranges_have_steps(tmp_path):
             return re.findall(r"\((\w+) step\)", text)
 
         assert list_steps(JOIN_SQL.format(key="route")) == ["merge", "merge", "task", "input", "input"]
+        plan = "\n".join(line for (line,) in connection.execute(f"EXPLAIN {JOIN_SQL.format(key='route')}"))
+        # Only the hot branch needs the input step, which waits for all workers.
+        assert plan.index("For each range of buckets") < plan.index("Read cached hot keys of facts")
         assert list_steps("SELECT amount, route FROM facts JOIN keys USING (id) LIMIT 5") == []
 
 

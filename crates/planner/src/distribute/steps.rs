@@ -2,6 +2,7 @@
 //!
 //! Each exchange into or out of a task stage moves to a stage of its own, which a spool connects with the task.
 
+use plimsoll_protocol::cache::plan::CachedRows;
 use plimsoll_protocol::early_rows::find_stages_feeding_limits;
 use plimsoll_protocol::plan::{Node, NodeKind, Output, Stage, StageId};
 use plimsoll_protocol::steps::{Step, assign_steps, find_invalid_stage};
@@ -82,6 +83,7 @@ fn separate_exchanges(stages: Vec<Stage>, steps: &[Step]) -> Vec<Stage> {
         renumber_sources(&mut stage.root, &new_ids, &new_ids);
         if *step == Step::Task {
             spool_receives(&mut stage.root, stage.width, &mut new_stages);
+            defer_hot_loops(&mut stage.root);
             if has_outgoing_rows(&stage) {
                 spool_node(&mut stage.root, stage.width, &mut new_stages);
             }
@@ -103,6 +105,18 @@ fn spool_receives(node: &mut Node, width: u32, stages: &mut Vec<Stage>) {
         NodeKind::Receive(_) => spool_node(node, width, stages),
         _ => node.get_inputs_mut().into_iter().for_each(|input| spool_receives(input, width, stages)),
     }
+}
+
+/// Moves each branch that claims only hot rows to the end of its union. Its broadcast input, which needs every worker, then
+/// arrives while the ordinary rows are read. Hot rows that were exchanged stay first, since no other worker can take them.
+fn defer_hot_loops(node: &mut Node) {
+    if let NodeKind::Union(branches) = &mut node.kind {
+        branches.sort_by_cached_key(|branch| {
+            let reads = branch.list_cache_reads();
+            !reads.is_empty() && reads.iter().all(|read| read.rows == CachedRows::Hot)
+        });
+    }
+    node.get_inputs_mut().into_iter().for_each(defer_hot_loops);
 }
 
 /// Moves `node` to a new spool stage at the end of `stages`, and leaves a reader of that.
