@@ -89,7 +89,7 @@ class History:
 
     def fetch_expected_rows(self, query: Query) -> list[Row]:
         with use_postgres_dialect(self.tables.reference.cursor()) as reference:
-            return reference.execute(f"SET TimeZone = '{query.time_zone}'; {query.sql}").fetchall()
+            return reference.execute(f"SET TimeZone = '{query.time_zone}'; {query.reference_sql}").fetchall()
 
     def check_query(self, query: Query, coordinator: Coordinator, options: str) -> Outcome:
         """Raise an exception unless the answer is right."""

@@ -25,6 +25,7 @@ TIME_ZONES = ["UTC", "UTC", "Asia/Kolkata", "America/New_York"]
 class Query:
     sql: str
     time_zone: str
+    reference_sql: str
 
 
 def draw_input(rng: random.Random, table: str, alias: str) -> str:
@@ -90,6 +91,13 @@ def draw_query(rng: random.Random, key_pairs: KeyPairs) -> Query:
     streamed_inputs = (f"{streamed} AS f", parent) if "AS f" in streamed else (fact, f"{streamed} AS p")
     mixed_join = f"{f' {rng.choice(JOIN_KINDS)} JOIN '.join(streamed_inputs)} ON {condition}"
     row_limit = rng.choice([1, 100, 5000, 20_000, 1_000_000])
+    # DuckDB can return more rows than a LIMIT over a FULL JOIN allows.
+    limit_references = {
+        f"SELECT count(*) FROM ({rows} LIMIT {row_limit} OFFSET {offset}) AS t": (
+            f"SELECT least(greatest(count(*) - {offset}, 0), {row_limit}) FROM ({rows}) AS t"
+        )
+        for rows, offset in [(f"SELECT f.id, p.id AS p_id FROM {join}", 0), (groups, 7)]
+    }
     statements += [
         f"SELECT f.g, p.g, {pair_measures} FROM {mixed_join} GROUP BY 1, 2",
         # These group or join by the key again, above a loop whose rows may be on any worker.
@@ -112,9 +120,9 @@ def draw_query(rng: random.Random, key_pairs: KeyPairs) -> Query:
             WINDOW w AS (PARTITION BY {keys} ORDER BY f.id, p.id)) AS t""",
         f"""SELECT count(*), sum(id) FROM (
             SELECT id, rank() OVER (PARTITION BY {keys} ORDER BY v) AS n FROM {fact}) AS t WHERE n <= 2""",
-        f"SELECT count(*) FROM (SELECT f.id, p.id AS p_id FROM {join} LIMIT {row_limit}) AS t",
-        f"SELECT count(*) FROM ({groups} LIMIT {row_limit} OFFSET 7) AS t",
+        *limit_references,
         f"SELECT f.id, p.id FROM {join} ORDER BY 1, 2 LIMIT {min(row_limit, 5000)} OFFSET 7",
         f"SELECT f.id, p.id FROM {join}",
     ]
-    return Query(rng.choice(statements), rng.choice(TIME_ZONES))
+    sql = rng.choice(statements)
+    return Query(sql, rng.choice(TIME_ZONES), limit_references.get(sql, sql))
