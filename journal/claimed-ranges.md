@@ -61,6 +61,8 @@ All used the edit profile on one machine of 32 cores with a load average of 60 t
 | The same with a lasting pause | **1.36,** against a goal of 1.3. One run, during which the load rose from 71 to 103 |
 | `varied` on 8 workers while a CPU quota moves every 10 s, with steps | 0.95, with no fill and no worker left out; c4c2470c had 3.4 to 4.5. **This flatters it:** other jobs left each worker 0.13 cores, so the quota was about 0.3 of the others' speed, not 0.1 |
 
+The fuzzer found a planted defect, claims in a join with a streamed input, in 4 of 4 histories of 40 steps.
+
 ## Open
 
 - A range that is claimed ahead cannot be taken back. A worker that slows to a tenth late in a query can hold two ranges for half of the query's time.
