@@ -236,7 +236,7 @@ CREATE FUNCTION "$keywords" RETURN (
 );
 CREATE FUNCTION "$is_keyword" RETURN strpos("$keywords"(), ' ' || $1 || ' ') > 0;
 CREATE VIEW pg_catalog."$pg_get_keywords" AS
-SELECT word FROM unnest(string_to_array(trim("$keywords"()), ' ')) AS keywords (word), pg_catalog."$session";
+SELECT word FROM unnest(string_to_array(trim("$keywords"()), ' ')) AS keywords (word);
 
 CREATE FUNCTION "$quote_name" RETURN
 CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND NOT "$is_keyword"($1) THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END;
