@@ -365,6 +365,10 @@ def test_writes_respect_privileges(data, tmp_path):
                     table.execute(sql)
             table.execute("CREATE TABLE @ (id integer) WITH (@)")
             table.execute("REVOKE ALL ON @ FROM PUBLIC")
+            with raises_sqlstate("42501", "revoke READ"):
+                table.execute("INSERT INTO @ TABLE secret")
+            other.execute(f"""REVOKE READ ON LOCATION '{table.url}' FROM PUBLIC;
+                GRANT READ ON LOCATION '{table.url}' TO ada""")
             table.execute("INSERT INTO @ TABLE secret")
             other.execute(f"REVOKE WRITE ON LOCATION '{table.url}' FROM PUBLIC")
             with raises_sqlstate("42501", "WRITE"):
@@ -374,6 +378,36 @@ def test_writes_respect_privileges(data, tmp_path):
                 with raises_sqlstate("42501"):
                     table.execute(sql)
     assert table.read_rows() == [(1,)]
+
+
+@LOCAL_ONLY
+def test_writes_need_usage_of_the_schema(data, tmp_path):
+    with Cluster(build_config(data, worker_count=1, admin_password="password"), tmp_path) as other:
+        other.execute("CREATE USER ada PASSWORD 'password' ROLE writer; CREATE SCHEMA marts")
+        with other.connect("ada", password="password") as ada:
+            table = Table(data, ada)
+            table.execute("CREATE TABLE marts.@ WITH (@) AS SELECT 1 AS id")
+            other.execute("REVOKE USAGE ON SCHEMA marts FROM PUBLIC")
+            for sql in [
+                "INSERT INTO marts.@ VALUES (2)",
+                "CREATE OR REPLACE TABLE marts.@ (id int) WITH (@)",
+            ]:
+                with raises_sqlstate("42501", "USAGE"):
+                    table.execute(sql)
+    assert table.read_rows() == [(1,)]
+
+
+@LOCAL_ONLY
+def test_log_that_links_to_a_read_only_location_is_not_written(table, data):
+    source = Path(data.url, f"{table.name}_source")
+    write_deltalake(source, pa.table({"id": [1]}))
+    Path(table.url).mkdir(parents=True)
+    for path in source.iterdir():
+        Path(table.url, path.name).symlink_to(path)
+    table.attach_location()
+    with raises_sqlstate("42809", "read-only"):
+        table.execute("INSERT INTO @ VALUES (2)")
+    assert DeltaTable(source).version() == 0
 
 
 @LOCAL_ONLY

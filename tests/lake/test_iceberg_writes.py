@@ -249,6 +249,14 @@ def test_partition_field_may_have_any_name_and_value(lake):
     assert math.isnan(lake.read_rows(row_filter=IsNaN("1 größe"))[0][1])
 
 
+def test_partition_fields_may_have_the_same_escaped_name(lake):
+    lake.execute(
+        """CREATE TABLE t ("a b", a_x20b) WITH (partitioning = ARRAY['"a b"', 'a_x20b']) AS VALUES (1, 2)"""
+    )
+    assert [(file.partition[0], file.partition[1]) for file in lake.list_files()] == [(1, 2)]
+    assert lake.execute("TABLE t").fetchall() == [(1, 2)]
+
+
 def test_insert_honours_the_definition_of_another_engine(lake):
     table = lake.create_table(
         NestedField(1, "id", types.IntegerType(), required=True),
@@ -610,3 +618,25 @@ def test_only_its_creator_or_an_administrator_changes_a_table(lake, start_cluste
                     run_as(user, sql)
         run_as("admin", "INSERT INTO @ VALUES (3)")
     assert lake.read_ids() == [1, 2, 3]
+
+
+def test_creator_needs_the_privileges_on_the_schema_and_the_location(lake, start_cluster):
+    def check_denied(privilege, *statements):
+        for sql in ["INSERT INTO @.t VALUES (9)", "CREATE OR REPLACE TABLE @.t (id integer)", *statements]:
+            with raises_sqlstate("42501", privilege):
+                ada.execute(sql.replace("@", lake.name))
+
+    with start_cluster(worker_count=1, admin_password="password") as other:
+        other.execute("""CREATE USER ada PASSWORD 'password' ROLE writer;
+            CREATE TABLE secret AS SELECT 1 AS id;
+            REVOKE ALL ON secret FROM PUBLIC; GRANT SELECT ON secret TO ada""")
+        with other.connect("ada", password="password") as ada:
+            ada.execute(f"CREATE TABLE {lake.name}.t (id integer)")
+            other.execute(f"REVOKE ALL ON {lake.name}.t FROM PUBLIC")
+            ada.execute(f"INSERT INTO {lake.name}.t TABLE secret")
+            other.execute(f"REVOKE WRITE ON LOCATION 's3://{BUCKET}/{lake.name}' FROM PUBLIC")
+            check_denied("WRITE", "CREATE TABLE @.u (id integer)")
+            other.execute(f"GRANT WRITE ON LOCATION 's3://{BUCKET}/{lake.name}' TO ada")
+            other.execute(f"REVOKE USAGE ON SCHEMA {lake.name} FROM PUBLIC")
+            check_denied("USAGE", "DROP TABLE @.t")
+    assert lake.read_ids() == [1]

@@ -157,6 +157,8 @@ impl Execution<'_> {
         match &existing {
             Some(_) if target.if_not_exists => return Ok(None),
             Some(table) if target.or_replace => {
+                let namespace = self.resolver.get_namespace().await?;
+                namespace.rights.require_usage(&namespace.catalog, schema_name)?;
                 session.check_iceberg_owner(name, table)?;
                 session.check_lake_replacement()?
             }
@@ -195,6 +197,7 @@ impl Execution<'_> {
                     .await?
             }
         };
+        session.check_location_writer(&session.identity, &write.data_url).await?;
         self.write_lake_rows(write, plan, "").await.map(Some)
     }
 

@@ -45,6 +45,7 @@ impl Execution<'_> {
         }
         self.session.check_lake_transaction()?;
         let plan = target.plan_rows(&self.resolver, self.bind_query(&insertion.query).await?).await?;
+        self.check_restricted_target(&insertion.target.table, &write.data_url).await?;
         let row_count = self.write_lake_rows(write, Some(plan), "").await?;
         Ok(Some(format!("INSERT 0 {row_count}")))
     }

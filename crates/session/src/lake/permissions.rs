@@ -5,11 +5,13 @@
 use std::collections::HashMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use plimsoll_protocol::{Result, bail};
-use plimsoll_store::{Owner, RoleId};
+use plimsoll_protocol::{ErrorKind, Result, bail};
+use plimsoll_store::{Owner, Privileges, RoleId};
 use plimsoll_table::IcebergTable;
 
 use crate::Session;
+use crate::access::{Object, Rights};
+use crate::namespace::RelationName;
 use crate::query::Execution;
 
 const OWNER_PROPERTY: &str = "plimsoll.owner";
@@ -47,9 +49,32 @@ impl Execution<'_> {
         if self.resolver.has_read_restricted.load(Relaxed) {
             bail!(
                 PermissionDenied,
-                "permission denied: every reader could read these restricted rows; create an empty table, revoke its privileges, and INSERT them"
+                "permission denied: every reader could read these restricted rows; create an empty table, have an administrator revoke the privileges on it and on its location, and INSERT them"
             );
         }
         Ok(())
+    }
+
+    /// Fails if restricted rows would go to a restricted table whose files at `url` are open to another external table.
+    pub(super) async fn check_restricted_target(&self, name: &RelationName, url: &str) -> Result<()> {
+        if !self.resolver.has_read_restricted.load(Relaxed) {
+            return Ok(());
+        }
+        let (namespace, readers) = (self.resolver.get_namespace().await?, Rights::build_for_readers());
+        let (catalog, schema_name) = (&namespace.catalog, namespace.resolve_schema_name(name).await?);
+        let table = Object::from_relation_name(catalog, schema_name, &name.name);
+        if readers.require_usage(catalog, schema_name).is_ok()
+            && readers.has_privileges(catalog, &table, Privileges::SELECT)
+        {
+            return Ok(());
+        }
+        match self.resolver.build_file_access(readers).await?.resolve_readable(url).await {
+            Err(error) if error.kind == ErrorKind::PermissionDenied => Ok(()),
+            Err(error) => Err(error),
+            Ok(_) => bail!(
+                PermissionDenied,
+                "permission denied: an external table over {url} could read these restricted rows; have an administrator revoke READ on that location"
+            ),
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Finds the writable Iceberg or Delta table that a statement names.
 
 use plimsoll_protocol::{Result, bail};
-use plimsoll_store::{Column, Definition, RelationId, RelationKey};
+use plimsoll_store::{Column, Definition, RelationId, RelationKey, SchemaId};
 use plimsoll_table::{DeltaTable, IcebergTable, LakeWrite, WriteColumn};
 
 use crate::Session;
@@ -25,6 +25,7 @@ impl Session {
             return Ok(None);
         }
         let schema_name = namespace.resolve_schema_name(name).await?;
+        namespace.rights.require_usage(&namespace.catalog, schema_name)?;
         let table =
             catalog.find_table(schema_name, &name.name).await?.ok_or_else(|| name.build_missing_error())?;
         self.check_iceberg_owner(&name.name, &table)?;
@@ -39,17 +40,24 @@ impl Session {
     ) -> Result<Option<(String, DeltaTable)>> {
         let url = match namespace.catalog.get_relation(key).map(|relation| &relation.definition) {
             Some(Definition::External { location, .. }) => location.clone(),
-            None if key.schema_id == plimsoll_store::SchemaId::PUBLIC
+            None if key.schema_id == SchemaId::PUBLIC
                 && let Some([url]) = namespace.find_data_table(&key.name).await?.as_deref() =>
             {
                 url.clone()
             }
             _ => return Ok(None),
         };
-        if !self.service.locations.is_writable_table(&url).await? {
-            return Ok(None);
+        // The log may be a symbolic link to that of a read-only table.
+        for url in [&url, &format!("{url}/_delta_log")] {
+            if !self.service.locations.is_writable_table(url).await? {
+                return Ok(None);
+            }
         }
         let Some(table) = DeltaTable::find_table(&self.service.storage, &url).await? else { return Ok(None) };
+        if key.schema_id != SchemaId::TEMPORARY {
+            let schema_name = namespace.catalog.get_schema_name(key.schema_id).unwrap_or_default();
+            namespace.rights.require_usage(&namespace.catalog, schema_name)?;
+        }
         if namespace.catalog.get_relation(key).is_some()
             && let Definition::External { columns, .. } =
                 &get_owned_relation(&namespace.catalog, &self.identity, key)?.definition
@@ -72,7 +80,8 @@ impl Session {
     ) -> Result<Option<(LakeWrite, WriteTarget)>> {
         let (service, namespace) = (&self.service, resolver.get_namespace().await?);
         let write = if let Some((_, table)) = self.find_iceberg_table(namespace, &name.table).await? {
-            table.prepare_append(&service.storage).await?
+            let write = table.prepare_append(&service.storage).await?;
+            self.check_location_writer(&self.identity, &write.data_url).await.map(|()| write)?
         } else if service.locations.has_writable_tables()
             && let Some(key) = namespace.find_relation(&name.table).await?
             && let Some((_, table)) = self.find_delta_table(namespace, &key).await?

@@ -99,6 +99,13 @@ impl Session {
         self.check_affected_tables(&self.identity, &url).await.map(|()| url)
     }
 
+    /// Fails if `identity` lacks `WRITE` on `url`.
+    pub(crate) async fn check_location_writer(&self, identity: &Identity, url: &str) -> Result<()> {
+        let object = Object::from_location(&self.service.locations.find_acl_path(url).await?);
+        let catalog = self.get_cached_catalog();
+        identity.get_rights(&catalog).require_privileges(&catalog, &object, Privileges::WRITE)
+    }
+
     /// Fails if `identity` lacks `WRITE` on `url`, or does not own a table that a write there would change.
     pub(crate) async fn check_affected_tables(&self, identity: &Identity, url: &str) -> Result<()> {
         let locations = &self.service.locations;
@@ -107,8 +114,7 @@ impl Session {
         if rights.is_administrator {
             return Ok(());
         }
-        let object = Object::from_location(&locations.find_acl_path(url).await?);
-        rights.require_privileges(&catalog, &object, Privileges::WRITE)?;
+        self.check_location_writer(identity, url).await?;
         let paths = [locations.store_boundary.canonicalize_location(url).await?, url.into()];
         let (export, namespace) =
             (Export { start_time: Instant::now(), locations, url, paths }, self.read_namespace().await?);

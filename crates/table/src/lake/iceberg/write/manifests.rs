@@ -1,6 +1,6 @@
 //! Encodes manifests and manifest lists of format versions 1 and 2.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use iceberg::spec::{NestedField, PartitionField, PartitionSpec, PrimitiveType, Schema, Transform, Type};
 use plimsoll_expr::encode_shortest_integer;
@@ -162,12 +162,14 @@ impl ManifestEncoder<'_> {
     }
 
     fn define_entry(&self, partition_types: &[PrimitiveType]) -> Value {
+        let mut names = HashSet::new();
         let partition_fields = self.spec.fields().iter().zip(partition_types).map(|(field, value_type)| {
-            define_optional_field(
-                field.field_id,
-                &escape_name(&field.name),
-                define_partition_type(field.field_id, value_type),
-            )
+            // Two names can have the same escaped form. Readers find a field by its id.
+            let mut name = escape_name(&field.name);
+            while !names.insert(name.clone()) {
+                name.push('_');
+            }
+            define_optional_field(field.field_id, &name, define_partition_type(field.field_id, value_type))
         });
         let mut file_fields = vec![
             define_field(134, "content", "int"),
