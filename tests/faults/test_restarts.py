@@ -11,7 +11,7 @@ import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
-from harness.session import ENDLESS_QUERY, run_in_background
+from harness.session import ENDLESS_QUERY, is_stopped, run_in_background
 
 ROUTE_SQL = """SELECT route_id, max(md5(tracking_number || dwell_seconds::text))
     FROM scan_events JOIN parcels USING (parcel_id) GROUP BY 1 ORDER BY 1"""
@@ -100,6 +100,20 @@ def test_fatal_signal_ends_an_idle_worker(tmp_path, signal_number):
         [worker] = cluster.workers
         worker.popen.send_signal(signal_number)
         assert worker.popen.wait(60) == -signal_number
+
+
+def test_further_fatal_signals_do_not_end_a_worker_before_its_report_is_confirmed(tmp_path):
+    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster:
+        [coordinator], [worker] = cluster.coordinators, cluster.workers
+        coordinator.pause()
+        wait_until(lambda: is_stopped(coordinator.pid), "the coordinator is paused")
+        start_time = time.monotonic()
+        wait_until(
+            lambda: worker.popen.send_signal(signal.SIGABRT) or not worker.is_running(), "the worker aborts"
+        )
+        # The handler waits 2 s for the confirmation, and load can only prolong that.
+        assert time.monotonic() - start_time > 1
+        assert worker.popen.returncode == -signal.SIGABRT
 
 
 def test_killed_workers_fail_no_query_and_delay_no_other(data, tmp_path):

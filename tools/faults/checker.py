@@ -332,9 +332,10 @@ class Checker:
 
     def check_bucket_map(self) -> None:
         """Each worker has a node id and buckets of its own on each coordinator, and the map is saved."""
-        sql = """SELECT count(DISTINCT node_id), sum(bucket_count) FROM system.workers
-            WHERE state = 'active' AND bucket_count > 0"""
-        expected_rows = [(len(self.cluster.workers), BUCKET_COUNT)]
+
+        def has_value(aggregate: str, expected: int) -> bool:
+            sql = f"SELECT {aggregate} FROM system.workers WHERE state = 'active' AND bucket_count > 0"
+            return all(each.fetch_value(sql) == expected for each in self.cluster.coordinators)
 
         def is_repaired() -> bool:
             try:
@@ -343,14 +344,13 @@ class Checker:
                 ).startswith(b"plimsoll")
             except FileNotFoundError:
                 return False
-            return is_saved and all(
-                each.fetch_rows(sql) == expected_rows for each in self.cluster.coordinators
-            )
+            return is_saved and has_value("count(DISTINCT node_id)", len(self.cluster.workers))
 
         try:
+            wait_until(is_repaired, "the bucket map is saved and has every worker", RECOVERY_SECONDS)
             wait_until(
-                is_repaired,
-                "the bucket map is saved and has every worker",
+                lambda: has_value("sum(bucket_count)", BUCKET_COUNT),
+                "no absent node has buckets",
                 NODE_ABSENCE_SECONDS + RECOVERY_SECONDS,
             )
         except TimeoutError as error:

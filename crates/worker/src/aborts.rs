@@ -39,7 +39,8 @@ pub fn install_handlers(aborted_user_name: Option<&str>) {
     let install_handler = |signal| unsafe {
         let [mut action, mut previous]: [libc::sigaction; 2] = std::mem::zeroed();
         action.sa_sigaction = handle_fatal_signal as *const () as usize;
-        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESETHAND;
+        // With `SA_RESETHAND`, a second faulting thread would end the process before the report.
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
         libc::sigaction(signal, &action, &mut previous);
         previous
     };
@@ -84,7 +85,10 @@ extern "C" fn handle_fatal_signal(signal: libc::c_int, info: &libc::siginfo_t, _
     match actions.find(|(other, _)| **other == signal && info.si_code > 0) {
         // SAFETY: the kernel has returned `previous` for this signal.
         Some((_, previous)) => unsafe { libc::sigaction(signal, previous, std::ptr::null_mut()) },
-        // SAFETY: it has no precondition. The signal has its default action again, and ends the process.
-        None => unsafe { libc::raise(signal) },
+        // SAFETY: neither call has a precondition. The signal's default action ends the process.
+        None => unsafe {
+            libc::signal(signal, libc::SIG_DFL);
+            libc::raise(signal)
+        },
     };
 }

@@ -538,7 +538,8 @@ impl Scheduler {
             let query = self.workload.get_query_mut(query_id);
             query.update_history(|history| history.record_interruption(interruption.clone()));
             query.cache.begin_attempt();
-            query.cache.is_plan_stale |= matches!(symptom, Symptom::Cache(_) | Symptom::CachedQueryError);
+            query.cache.is_plan_stale |=
+                matches!(symptom, Symptom::Cache(_) | Symptom::CachedQueryError | Symptom::Abort);
             // A fill is retried only for what is no fault: its waiters decide about the rest.
             if query.cache.is_fill && !matches!(symptom, Symptom::Preemption | Symptom::Shortage(_, None)) {
                 match symptom.interrupts_waiters() {
@@ -553,6 +554,7 @@ impl Scheduler {
                     continue;
                 }
                 Decision::Restart { delay, is_demoted } => {
+                    let delay = delay.max(query.get_history().compute_backoff(query_id));
                     (Some(Restart::new(interruption.clone(), delay, is_demoted)), is_demoted)
                 }
                 Decision::Requeue { is_demoted } => (None, is_demoted),

@@ -253,6 +253,13 @@ fn a_query_fails_at_its_sixteenth_lost_worker_and_not_before() {
         let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];
         for loss_count in 1..=16 {
             world.run_for(Duration::from_secs(4));
+            // The restart after the eighth or a later loss has a backoff of at most 4 * (1 s + the attempt's duration).
+            if loss_count > 8 {
+                let deadline = world.environment.now + Duration::from_secs(20);
+                while world.records[&query_id].starts.len() < loss_count && world.environment.now < deadline {
+                    world.step();
+                }
+            }
             let record = &world.records[&query_id];
             assert_eq!((&record.response, record.starts.len()), (&None, loss_count));
             assert!(record.starts[loss_count - 1].1.len() + 1 >= worker_count, "{:?}", record.starts);
@@ -276,4 +283,31 @@ fn one_repeated_loss_among_several_keeps_a_query_on_all_workers() {
     world.check_final_state();
     check_all_succeeded(&world);
     assert!(world.records[&query_id].starts.last().unwrap().1.contains(&0));
+}
+
+#[test]
+fn a_query_that_kills_workers_without_a_report_fails_before_its_neighbours() {
+    for (coordinator_count, worker_count) in [(1, 1), (1, 8), (2, 1), (2, 8)] {
+        for kill_delay in [Duration::from_millis(300), Duration::from_secs(3)] {
+            let mut world = start_world(coordinator_count, worker_count);
+            submit_queries(&mut world, 3, "bob", build_long_statement(200));
+            world.run_for(Duration::from_secs(3));
+            let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];
+            let mut kill_count = 0;
+            while world.records[&query_id].response.is_none() {
+                if let Some((start_time, workers)) = world.records[&query_id].starts.get(kill_count)
+                    && world.environment.now >= *start_time + kill_delay
+                {
+                    let worker = workers[kill_count % workers.len()];
+                    world.inject_fault(Fault::CrashWorker(worker), Duration::from_secs(1));
+                    kill_count += 1;
+                }
+                world.step();
+            }
+            world.check_final_state();
+            let record = world.records.remove(&query_id).unwrap();
+            assert!(get_error_message(&record, ErrorKind::ConnectionFailure).contains("16 times"));
+            check_all_succeeded(&world);
+        }
+    }
 }

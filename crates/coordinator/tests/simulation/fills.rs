@@ -90,6 +90,14 @@ fn count_attempts(world: &World, query_id: QueryId) -> u32 {
     coordinator.scheduler.get_statistics(query_id, now).unwrap().attempt_count
 }
 
+/// Whether `query_id` or a fill has started on its workers after `time`.
+fn has_started_since(world: &World, query_id: QueryId, time: Duration) -> bool {
+    let records = world.records.iter().filter(|(id, record)| {
+        **id == query_id || record.statement.table.is_none() && record.response.is_some()
+    });
+    records.flat_map(|(_, record)| &record.starts).any(|(start_time, _)| *start_time > time)
+}
+
 fn list_fills(world: &World) -> Vec<&QueryRecord> {
     world.records.values().filter(|record| record.statement.table.is_none()).collect()
 }
@@ -122,8 +130,10 @@ fn a_fault_during_a_fill_restarts_its_waiter_in_time() {
         .unwrap();
     world.run_for(Duration::from_secs(80));
     assert!(world.records[&query_id].starts.is_empty());
+    let fault_time = world.environment.now;
     world.inject_fault(Fault::CrashWorker(0), Duration::from_secs(1000));
     world.run_for(Duration::from_secs(17));
+    assert!(has_started_since(&world, query_id, fault_time));
     assert_eq!(count_attempts(&world, query_id), 2);
     world.check_final_state();
     assert_eq!(world.records[&query_id].statistics.attempt_count, 2);
@@ -142,8 +152,10 @@ fn a_waiter_that_a_fault_interrupts_goes_before_queued_queries() {
     }
     world.run_for(Duration::from_secs(5));
     assert!(world.records[&query_id].starts.is_empty());
+    let fault_time = world.environment.now;
     world.inject_fault(Fault::CrashWorker(0), Duration::from_secs(1000));
     world.run_for(Duration::from_secs(60));
+    assert!(has_started_since(&world, query_id, fault_time));
     assert_eq!((&world.records[&query_id].response, count_attempts(&world, query_id)), (&None, 2));
 }
 
@@ -175,4 +187,22 @@ fn a_cheap_waiter_raises_the_priority_of_its_fills() {
     world.run_for(Duration::from_secs(45));
     assert_eq!(query_ids.map(|query_id| world.records[&query_id].response.clone())[2], Some(Ok(())));
     assert_eq!(world.records[&query_ids[0]].response, None);
+}
+
+#[test]
+fn a_fill_that_kills_workers_fails_no_waiter() {
+    let mut world = start_world(&[]);
+    let query_id = world.submit_query(0, "ann", STATEMENT).unwrap();
+    let mut kill_count = 0;
+    while world.records[&query_id].response.is_none() {
+        let is_filling = |fill: &&QueryRecord| fill.ended_at.is_none() && !fill.starts.is_empty();
+        if list_fills(&world).iter().any(is_filling) {
+            world.inject_fault(Fault::CrashWorker(kill_count % 4), Duration::from_millis(200));
+            world.run_for(Duration::from_secs(1));
+            kill_count += 1;
+        }
+        world.step();
+    }
+    assert_eq!(world.records[&query_id].response, Some(Ok(())));
+    assert!(kill_count >= 8, "{kill_count} kills");
 }

@@ -8,15 +8,17 @@ mod restart;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
 use plimsoll_protocol::Error;
 use plimsoll_protocol::control::ConnectionId;
-use plimsoll_protocol::execution::{ScratchDemand, WorkerId};
+use plimsoll_protocol::execution::{QueryId, ScratchDemand, WorkerId};
 use plimsoll_protocol::failure::{Cause, Failure, Resource};
 pub use restart::{FAULT_TIMEOUT, MAX_DETECTION_DURATION, Restart};
 
+use super::heartbeat::MIN_SILENCE_TIMEOUT;
 use super::placement::{Capacity, Requirements};
 
 /// The aborts in its own tasks at which a query fails. The first may hit an innocent task, if another has exhausted the heap.
@@ -25,6 +27,9 @@ const MAX_ABORT_COUNT: usize = 3;
 pub const MAX_FAILURE_COUNT: usize = 4;
 /// The faults of any kind at which a query fails.
 pub const MAX_FAULT_COUNT: usize = 16;
+/// The [sudden losses](Interruption::is_sudden_loss) from which a query may be their cause, as by a kernel's out-of-memory kill.
+const SUSPICIOUS_LOSS_COUNT: usize = MAX_FAULT_COUNT / 2;
+const MAX_BACKOFF: Duration = Duration::from_secs(30);
 /// The [futile](Interruption::is_futile) interruptions at which a query fails.
 const MAX_FUTILE_COUNT: usize = 64;
 /// The most retries on a new snapshot, and the most with more scratch.
@@ -239,6 +244,13 @@ impl Interruption {
         self.symptom == Symptom::Abort
     }
 
+    /// Whether a responsive worker's connection has closed without the report of an abort.
+    fn is_sudden_loss(&self) -> bool {
+        self.symptom == Symptom::Unreachable
+            && self.unreachable_worker_id.is_some()
+            && self.age < MIN_SILENCE_TIMEOUT
+    }
+
     fn is_link_failure(&self) -> bool {
         matches!(self.error.get_failure(), Some(Failure { resource: Resource::Peer(_), .. }))
     }
@@ -379,6 +391,20 @@ impl History {
         }
     }
 
+    /// Returns a pseudorandom delay for the restart after repeated sudden losses. A query that causes them meets every one, so
+    /// it reaches [`MAX_FAULT_COUNT`] before each query that was waiting during one, on any coordinator.
+    pub fn compute_backoff(&self, query_id: QueryId) -> Duration {
+        let loss_count = self.count_entries(Interruption::is_sudden_loss);
+        match self.interruptions.last() {
+            Some(last) if last.is_sudden_loss() && loss_count >= SUSPICIOUS_LOSS_COUNT => {
+                let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((query_id, loss_count));
+                let max_delay = (4 * (RETRY_DELAY + last.attempt.duration)).min(MAX_BACKOFF);
+                max_delay.mul_f64(hash as f64 / u64::MAX as f64)
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
     /// Returns the storage errors on this snapshot, less those that help to rule out a faulty worker. All count once
     /// every worker has had one, an outage has reached its deadline, or there are [`MAX_FAULT_COUNT`].
     fn list_counted_errors(&self) -> Vec<&Interruption> {
@@ -514,8 +540,10 @@ impl History {
     }
 
     /// A query that has twice found the cache lacking, once hanging or over a limit, or has failed on it, does without it.
+    /// So does one that its next abort would fail.
     pub fn may_read_cache(&self) -> bool {
         self.count_entries(|entry| matches!(entry.symptom, Symptom::Cache(_))) < MAX_FAILURE_COUNT / 2
+            && self.count_entries(Interruption::is_abort) + 1 < MAX_ABORT_COUNT
             && self.count_entries(|entry| {
                 matches!(
                     entry.symptom,
@@ -524,9 +552,10 @@ impl History {
             }) == 0
     }
 
-    /// A fill uses every worker, and could meet the query's storage error again.
+    /// A fill uses every worker, and could meet the query's storage error again, or be the cause of its losses.
     pub fn may_await_fill(&self) -> bool {
         self.get_snapshot_entries().iter().all(|entry| entry.symptom.get_resource().is_none())
+            && self.count_entries(Interruption::is_sudden_loss) < SUSPICIOUS_LOSS_COUNT
     }
 
     pub fn has_fault(&self) -> bool {

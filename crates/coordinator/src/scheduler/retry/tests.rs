@@ -195,3 +195,10 @@ fn derives_the_avoided_workers_from_the_history() {
         );
     }
 }
+
+#[test]
+fn the_last_attempt_after_aborts_does_without_the_cache() {
+    for (history, expected) in [("abort 14*unreachable 20*foreign", true), ("2*abort", false)] {
+        assert_eq!(parse_history(history).may_read_cache(), expected, "after {history}");
+    }
+}
