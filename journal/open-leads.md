@@ -1,6 +1,6 @@
 # Open leads
 
-Suspicions without a test. Most come from reading the code, and were not reproduced. [Known issues](../README.md#known-issues) lists the bugs that have a test.
+Suspicions without a test. Most come from reading the code, and were not reproduced. [Known issues](../docs/known-issues.md) lists the bugs that have a test.
 
 ## Data and answers
 

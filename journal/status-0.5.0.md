@@ -1,6 +1,6 @@
 # Status at 0.5.0
 
-Each issue's required results, as met, missed or not run. [Known issues](../README.md#known-issues) has the open bugs, and [leads](open-leads.md) the untested ones.
+Each issue's required results, as met, missed or not run. [Known issues](../docs/known-issues.md) has the open bugs, and [leads](open-leads.md) the untested ones.
 Testers are models that wrote none of what they tested.
 
 ## Next

@@ -1,37 +1,53 @@
 # Where the time goes
 
-`route_day` at 939f0436, by `python -m bench.phases`: 600 million events and 90 million parcels, a cap of 200 MB, and no partition cache. Each figure is the median of three runs on new
-clusters, and every answer equalled DuckDB's.
+The main job at full size: scale 1 on 400 machines of one core, with a cap of 200 MB, TLS and a warm input cache. One machine of 8 cores has the coordinators, the store and the clients.
+The tables do not change. The network is a software tunnel on the machines' own cores, and machines differ between runs: a lone cold `route_day` shows by how much.
 
-**This is not the full size.** No cluster was available, so it is a tenth of Kobalt's rows on one otherwise idle VM of 32 AMD EPYC vCPUs, with the files in the page cache and loopback as the network.
-The 400 workers share those cores, so that column shows what width costs in work, and not how 400 machines behave. [Deployment](../docs/deployment.md) has the earlier runs on separate machines.
+| `route_day`, s | The limit | Must | c4c2470c | 93e9de45 |
+|---|---|---|---|---|
+| p95 in a closed loop of 70 s, with one coordinator | About 2 | 10 | Over 100 | 33.2 |
+| The slowest of a warm burst | 1.5 | 8 | 24.2, 24.5, 36.5 | 19.8, 20.6, 12.6 |
+| The same from an empty cache | 6.5 | 40 | 156 | 103 |
+| Alone, warm | 0.5 | 2 | 4.3 | 3.0, 2.5, 2.3 |
+| Alone, cache off | 3 | 10 | 20.0, 21.2 | 20.1 |
 
-| | 16 workers x 2 threads | 400 workers x 1 thread |
-|---|---|---|
-| **Time on the workers** | **2.93 s** (2.90 to 2.99) | **6.36 s** (6.28 to 6.38) |
-| Planning; saving and verifying; delivery | 0.01; 0.01; 0.32 s | 0.01; 0.01; 0.36 s |
-| **The limit** | 1.13 s | 1.13 s |
-| Time over the limit | 2.6 | 5.6 |
-| Shuffle of the parcels ends: half, 90%, last | 0.28, 0.30, 0.30 s | Scan 0.38, 0.44, 0.44 s; relay 0.59, 0.61, 0.61 s |
-| Shuffle of the events ends | 2.79, 2.84, 2.84 s | Scan 2.75, 3.68, 4.15 s; relay 4.73, 4.94, 4.96 s |
-| Join and partial aggregation end | 2.89, 2.91, 2.91 s | 5.77, 6.12, 6.18 s; relay 6.30, 6.34, 6.34 s |
-| Final aggregation ends | 2.94, 2.94, 2.94 s | 6.38, 6.38, 6.38 s |
-| The longest tail, from 90% to the last | Under the poll's 0.02 s | 0.41 s, in the scan of the events |
-| Until 90%, a worker is computing or runnable | 96% | 47% |
-| Otherwise sending | 2% | 16% |
-| Otherwise on disk | 0% | 5% |
-| Otherwise waiting for other workers | 3% | 32% |
-| CPU seconds: computing; network threads | 71.6; 10.0 | 130.9; 63.8 |
-| Share of the 32 cores that this uses | 87% | 96% |
-| Seconds that threads waited for a core | 28 | 3,594 |
-| Sent between workers | 6.6 GB | 15.0 GB |
-| Why the last was last | No reason stands out: its CPU time was within 5% of the median | It waited for a core. In that scan its CPU time was 0.85 to 1.13 of the median, so it had no more work. No fault occurred |
+**The limit** is an estimate for a median machine. A prototype computes a warm `route_day` in 0.07 to 0.11 s and a burst in 0.4 to 0.8. Their partial groups take 0.06 and 0.2 s on a link of 105 MB/s, and planning and delivery 0.3 and 0.5.
+A cold query also decodes for 0.7 s and sends for 1.7. From an empty cache, a burst decodes for 1.1 s, sends for 3.1 and stores for 0.6.
 
-**How the limit is counted.** Two queries that only decode the same columns took 0.82 s on the 16 workers. Moving each row once cost 10.0 CPU seconds, which is 0.31 s of 32 cores. The limit is their sum, and counts nothing for hashing,
-joining or grouping. It uses this engine's own decoder and transport, so it is an estimate, and no proof of what the hardware could do.
+**The method.** Each machine samples `/proc` twice a second, and shares are means of all 400. An idle machine already shows about 6% as tunnel and kernel. Each column describes the slowest `route_day` of one run.
 
-**How the rest is measured.** The coordinator's timeline has the half and the last, and a poll of it the 90%. Thread states are sampled from `/proc`, about 780 times in a run of 16 workers and 380 in one of 400. A worker counts
-in the first of the four rows that applies. CPU times cover the whole query. The stages were named from their traffic. Single requests and loads of many queries were not measured.
+## 93e9de45: replicas, claimed ranges, steps and codes
 
-**What it shows.** The machine is busy, and the tail is short, so workers need less to do. On 16 workers, 88% of the CPU time is computation, most of the time passing in the events' shuffle. On 400, relays send each row twice,
-network threads take 6.4 times the CPU time, and computation 1.8 times. A worker that waits for others there is waiting for their cores. No speed work followed, since the plan for this round is still bugs.
+| Seconds | Alone, cache off | Alone, warm | Warm burst | Closed loop | Burst from an empty cache |
+|---|---|---|---|---|---|
+| `route_day` | 20.1 | 2.3 | 19.8 | 33.3 | 103.3 |
+| It starts at | 0.4 | 0.1 | **16.6**, held for sharing | **29.3**, queued and then held | **96.0**, after the fills |
+| Join and partial aggregation: half, 90%, last | 18.7, 18.8, 19.1 | 1.3, 1.4, 1.5 | 18.6, 18.7, 18.9 | 30.9, 31.0, 31.2 | 99.2, 99.4, 99.6 |
+| Saved | 19.5 | 2.1 | 19.4 | 32.7 | 102.5 |
+| Until the join's 90%: computing | 9% | 23% | 16% | 27% | 42% |
+| Sending: network thread; tunnel and kernel | 7%; 35% | 3%; 10% | 2%; 10% | 4%; 16% | 3%; 13% |
+| On disk; taken by the host | 1%; 11% | 6%; 1% | 5%; 1% | 7%; 2% | 7%; 3% |
+| Idle | 37% | 58% | 68% | 44% | 32% |
+| Idle, over the whole run | 41% | 71% | 67% | 60% | 40% |
+| Why the last was last | A slow processor, of which its host took twice the median | Not examined | A slow processor: 0.62 CPU s against 0.34 | Not examined | A slow processor: 1.9 CPU s against 1.5 |
+
+The tail is now 0.1 to 0.3 s, and no warm run refilled the cache or retried a query. `depot_day` had a p50 of 1.0 s and a maximum of 2.5 in the loop, of 203. No worker passed 185 MB.
+Of 746 queries, 154 were compared with DuckDB on 10 routes, and were exact. The 99 that ran more than once had equal digests. One met its timeout, with `sharing = off`.
+[The run's journal](steps-on-400-machines.md) has the causes of the waits.
+
+## c4c2470c
+
+| Seconds | Alone, cache off | Alone, warm | Warm burst | Burst from an empty cache |
+|---|---|---|---|---|
+| `route_day` | 21.2 | 4.3 | 24.2 | 156 |
+| It starts at | 0.2 | 0.1 | 1.2 | 63 |
+| Join and partial aggregation: half, 90%, last | 18.3, 18.8, 19.3 | 1.2, 1.9, 3.6 | **3.5, 7.0, 19.6** | 142.8, 143.7, 146.3 |
+| Saved | 20.4 | 4.2 | 23.8 | 155.4 |
+| Until the join's 90%: computing | 13% | 37% | 58% | 13% |
+| Sending: network thread; tunnel and kernel | 5%; 20% | 2%; 11% | 3%; 8% | 9%; 29% |
+| On disk; taken by the host | 0%; 14% | 4%; 9% | 5%; 6% | 1%; 15% |
+| Idle | 48% | 38% | 20% | 32% |
+| Idle, over the whole run | 52% | 65% | 57% | 35% |
+| Why the last was last | Its host took 10.2 s, against 2.1 | Its host took 2.0 s, against 0.2 | A slow processor: 10.7 CPU s against 5.2 | Its host took 19.4 s, against 6.5 |
+
+Slow workers were left out 37 times in 14 minutes, and each such change refilled the cache. [An earlier table](where-the-time-goes-on-one-machine.md) is for one machine.

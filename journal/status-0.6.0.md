@@ -1,7 +1,7 @@
 # Status
 
 The bug round, after submission 4 of 4. Submission 3 (f42007cb) landed. 6092bbf8 is the last commit that changes Rust code.
-[Known issues](../README.md#known-issues) has the open bugs, [leads](open-leads.md) the untested ones, and [status-0.5.0.md](status-0.5.0.md) the earlier results. Testers are models that wrote none of what they tested.
+[Known issues](../docs/known-issues.md) has the open bugs, [leads](open-leads.md) the untested ones, and [status-0.5.0.md](status-0.5.0.md) the earlier results. Testers are models that wrote none of what they tested.
 
 The tree continues 3760657. Its parent, 1ca152b, has features for a later round; only fixes were ported from it. The submission that was refused after 3760657 is gone: no copy of its commits survived.
 
@@ -88,4 +88,4 @@ The weakened tests of the history are restored or explained, with [verdicts](cha
 
 ## 48. Where the time goes
 
-[The table](where-the-time-goes.md) is for a tenth of the full size, on one machine.
+[The table](where-the-time-goes-on-one-machine.md) is for a tenth of the full size, on one machine.
