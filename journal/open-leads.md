@@ -21,6 +21,11 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - `NOT EXISTS` with an inequality, on a key of a million rows, looks quadratic.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
 - One shutdown of a coordinator took about 14 s without a kill, which 68 further ones did not repeat. After a kill, that is the documented ticket in `commit_queue/`.
+- Tasks are as fast as their round trips to the coordinator. On 400 machines, with three coordinators on one, that machine's network tunnel was saturated by 35,000 to 58,000 small packets a second, and two tasks
+  of 65 and 75 CPU seconds took 31 s. Claims explain only a part of those packets; the rest may be retransmissions. On one machine, a proxy that delays each message by 0.1 s takes a warm join from 0.2 to 6.5 s.
+- In that run, late heartbeats probably made one or two workers silent three times. Each time every waiting query was planned up to three times, and its group was dissolved.
+  A query that is held for a shared pass waits without a limit while the pass ahead has ranges left, even if the workers are idle.
+- With seven workers of which several had just restarted, a pause twice kept the interrupted queries in planning for 8 to 10 s, probably in the wait for a handover.
 
 ## Intended
 
@@ -36,6 +41,8 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 
 ## Checks
 
+- The simulation's `check_restarts` fails 3 of about 2,500 seeds with steps: 2366, 2467 and 3064. In each a query was preempted during or just after a short fault that interrupted nothing, and then waited behind earlier queries.
+  Any change of the scheduler can move such a seed into the 300 that the tests run.
 - `sql_fuzz` draws a few queries that are refused. Seeds 200445, and 941148 with data seed 9, need 165 and 77 MB of a worker that admits 59 (53000). Seed 911134 with data seed 7 is
   [not supported](../docs/sql.md#not-supported).
 - `sharing_fuzz` reports seeds 1004 and 1100, whose results are within 1% of its quota. A pass stores the same rows in slightly more or fewer bytes, so the first succeeds only when it runs

@@ -135,6 +135,20 @@ def test_only_plans_that_can_claim_ranges_have_steps(tmp_path):
         assert list_steps("SELECT amount, route FROM facts JOIN keys USING (id) LIMIT 5") == []
 
 
+def test_an_output_that_would_exceed_the_spill_quota_streams(tmp_path):
+    """Each worker's output has about 48 MB."""
+    columns = ", ".join(f"amount * {index} + route AS value_{index}" for index in range(2, 42))
+    sql = f"SELECT {columns} FROM facts JOIN keys USING (id)"
+    with (
+        start_warm_cluster(tmp_path, "--query-spill-quota=40MB") as (cluster, _),
+        cluster.connect(options=FORCE) as connection,
+    ):
+        for statement, has_tasks in [(sql, False), (JOIN_SQL.format(key="route"), True)]:
+            plan = "\n".join(line for (line,) in connection.execute(f"EXPLAIN {statement}"))
+            assert "Read cached" in plan
+            assert ("(task step)" in plan) == has_tasks
+
+
 @pytest.mark.parametrize(
     ("fault", "keys", "worker_arguments"),
     [

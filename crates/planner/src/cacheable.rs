@@ -46,7 +46,7 @@ impl PlanSource {
 
     /// Returns the CPU milliseconds of the plan if the cache covers everything, and the scans of each of its regions.
     fn assume_coverage(&self, cost_model: &CostModel) -> Option<(u64, Vec<Vec<CacheInput>>)> {
-        let mut cache = CacheInputs { covered: Vec::new(), assumed_regions: Some(Vec::new()) };
+        let mut cache = CacheInputs { assumed_regions: Some(Vec::new()), ..Default::default() };
         Some((self.distribute_plan(cost_model, &mut cache).ok()?.0.estimated_cpu_ms, cache.assumed_regions?))
     }
 
@@ -68,7 +68,7 @@ impl PlanSource {
         regions.sort_by_key(|inputs| std::cmp::Reverse(count_rows(inputs)));
         let is_only_region = regions.len() == 1;
         let price_region = |covered| {
-            let mut cache = CacheInputs { covered, assumed_regions: None };
+            let mut cache = CacheInputs { covered, ..Default::default() };
             let saved_ms = cold_ms.saturating_sub(match is_only_region {
                 true => warm_ms,
                 false => self.distribute_plan(cost_model, &mut cache).ok()?.0.estimated_cpu_ms,
@@ -122,6 +122,7 @@ pub async fn plan_with_cache(
     cacheable: Arc<CacheablePlan>,
     coverage: Vec<Option<CacheCoverage>>,
     shape: ClusterShape,
+    spill_quota_bytes: u64,
     budget: &PlanningBudget,
 ) -> Result<PlannedQuery> {
     let planning = budget.run_task(move || {
@@ -133,7 +134,11 @@ pub async fn plan_with_cache(
                 candidate: candidate.clone(),
             })
         });
-        let mut cache = CacheInputs { covered: covered.collect(), assumed_regions: None };
+        let mut cache = CacheInputs {
+            covered: covered.collect(),
+            assumed_regions: None,
+            spill_quota_bytes: Some(spill_quota_bytes),
+        };
         let cost_model = CostModel { shape, ..cacheable.cost_model };
         let distributed = cacheable.source.distribute_plan(&cost_model, &mut cache)?;
         if !is_admissible(&distributed.0, &shape) {

@@ -59,10 +59,10 @@ fn build_cacheable_plan(
                 )
             },
         ),
-        plan_with_cache: Arc::new(move |coverages, shape| {
+        plan_with_cache: Arc::new(move |coverages, shape, spill_quota_bytes| {
             let (plan, pool, budget) = (plan.clone(), pool.clone(), budget.clone());
             Box::pin(async move {
-                let planned = plan_with_cache(plan, coverages, shape, &budget).await?;
+                let planned = plan_with_cache(plan, coverages, shape, spill_quota_bytes, &budget).await?;
                 Ok(build_executable_plan(planned, &pool, budget))
             })
         }),

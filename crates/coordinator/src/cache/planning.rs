@@ -29,7 +29,7 @@ const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub const MAX_CONSULTED_FILE_COUNT: usize = 1 << 21;
 
 type PlanWithCache = Arc<
-    dyn Fn(Vec<Option<CacheCoverage>>, ClusterShape) -> BoxFuture<'static, Result<ExecutablePlan>>
+    dyn Fn(Vec<Option<CacheCoverage>>, ClusterShape, u64) -> BoxFuture<'static, Result<ExecutablePlan>>
         + Send
         + Sync,
 >;
@@ -40,7 +40,7 @@ pub struct CacheablePlan {
     pub candidates: Vec<(CacheCandidate, Arc<Table>)>,
     /// Whether every candidate is cached at its first use, whatever that costs.
     pub is_forced: bool,
-    /// Its coverages are by candidate.
+    /// Its coverages are by candidate, and its last argument is [`CacheAccess::spill_quota_bytes`].
     pub plan_with_cache: PlanWithCache,
     pub plan_fill: FillPlanner,
 }
@@ -122,7 +122,7 @@ pub async fn apply_cache(
     let cold_cpu_ms = cold_plan.plan.estimated_cpu_ms;
     let find_cheaper_plan = async |coverages: Vec<Option<CacheCoverage>>| {
         coverages.iter().find(|coverage| coverage.is_some())?;
-        let plan = plan_with_cache(coverages, shape).await;
+        let plan = plan_with_cache(coverages, shape, consultation.access.spill_quota_bytes).await;
         plan.inspect_err(|error| tracing::warn!(%error, "cannot plan with the partition cache"))
             .ok()
             .filter(|plan| is_forced || plan.plan.estimated_cpu_ms < cold_cpu_ms)

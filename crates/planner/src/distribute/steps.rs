@@ -11,8 +11,10 @@ use super::Distributor;
 use super::relays::renumber_sources;
 use super::runtime_filters::estimate_size;
 
-/// A task's output on one worker is estimated at no more than this many pools, far less than the default spill quota.
+/// A task's output on one worker is estimated at no more than this many pools...
 const MAX_OUTPUT_POOL_COUNT: f64 = 16.0;
+/// ...and this fraction of the query's spill quota, since a fast worker claims more than an equal share.
+const SPILL_QUOTA_DIVISOR: u64 = 2;
 /// A merging aggregation leaves out this fraction of the workers, which are the slowest when it starts.
 const SLOW_WORKER_DIVISOR: u32 = 8;
 
@@ -32,7 +34,9 @@ impl Distributor<'_> {
             return false;
         }
         let (steps, feeds_limit) = (assign_steps(&self.stages), find_stages_feeding_limits(&self.stages));
-        let max_bytes = MAX_OUTPUT_POOL_COUNT * self.cost_model.shape.pool_bytes as f64;
+        let quota_bytes = self.cache.spill_quota_bytes.unwrap_or(u64::MAX) / SPILL_QUOTA_DIVISOR;
+        let max_bytes =
+            (MAX_OUTPUT_POOL_COUNT * self.cost_model.shape.pool_bytes as f64).min(quota_bytes as f64);
         let must_stream = |(stage, feeds_limit): (&Stage, bool)| {
             let output_bytes = estimate_size(&stage.root).get_state_bytes() / f64::from(stage.width);
             stage.width == 1 || feeds_limit || has_outgoing_rows(stage) && output_bytes > max_bytes

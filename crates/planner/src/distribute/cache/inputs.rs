@@ -22,6 +22,8 @@ pub struct CacheInputs {
     pub covered: Vec<CacheInput>,
     /// If this is set, every scan counts as covered, by no segments. It then collects the scans of each region.
     pub assumed_regions: Option<Vec<Vec<CacheInput>>>,
+    /// The smallest that a worker gives one query. It is `None` for a plan that is only priced.
+    pub spill_quota_bytes: Option<u64>,
 }
 
 impl CacheInput {
