@@ -36,6 +36,35 @@ The unit test `a_slow_worker_costs_about_its_share` runs the same model on the r
 - Later ranges are at most a quarter of what the task would still read at its pace. The pace is its part of all assigned buckets, so the table needs no clock.
 - Second replicas at even distances in a ring of 16 split the workers into two groups that could not help each other, and gave 1.12 instead of 1.08.
 
+## How many round trips
+
+At first each range was one claim. On 400 one-core machines a lone warm `route_day`'s task then computed for 0.3 s and took 1.2 s, of which 1.15 s were input wait.
+It made 10,318 claims in the ordinary loop and 10,310 in the hot rows' loop, which has a tenth of the work: 52 for each worker, each worth about 6 ms of CPU.
+A round trip took about 20 ms, since the coordinator's machine handles about 20,000 messages a second. In bursts the machines were 60 to 67% idle, and the p95 was 33 s.
+
+Now a claim gets an *assignment*, which the worker cuts into ranges. `ClaimSizer` sets its lower bound.
+
+| Lower bound | Verdict |
+|---|---|
+| A large fraction of what the task would still read | Rejected by calculation. A worker that slows to a tenth while it holds 0.4 of a share takes four times the query |
+| A fixed number of rows | Rejected by calculation. The 3 million that 400 workers need are over a third of a share at scale 0.02 on 16 |
+| **What the task has read in 80 ms,** up to a quarter of a share | Chosen. A slow worker holds fewer buckets, and a long task keeps assignments of 1/32 |
+| **4,096 rows for each partition,** up to a share | Chosen for the first claims, and as a floor. The coordinator's load grows with the partitions. A light loop is one assignment |
+
+These figures are from the unit tests' model on the real table, with 400 partitions and a round trip of 20 ms. The claims include the last, which gets no bucket.
+
+| Loop | Claims for each task | Time |
+|---|---|---|
+| 0.3 s of work | 7.7 | 0.33 s |
+| The same, with one worker at 0.3 | 7.7 | 0.44 s |
+| 0.015 s of work | 2.0 | 0.04 s |
+
+In a loop of 4 s, one slow worker costs 1.09 (of 16 at 0.3), 1.18 (of 8 at 0.1) and 1.08 (of 64 at 0.3).
+
+Filling an assignment from several queues gave 7.2 claims, and 0.32 and 0.36 s. It was left out because the simulation's seed 235 with steps then failed the 60 s restart check.
+That check blamed a cut between two workers for the preemption of a query that ran on only one of them. Without that change, seed 2366 fails the same check after
+`StallDisk`, as the only failure found in seeds 0 to 2366. Its cause is not known.
+
 ## What went wrong
 
 - **Rows above a loop had a partitioning.** With claims, a grouping or join by the key above it would have been wrong. Only a partitioned join with one cached input now has one.
@@ -65,7 +94,8 @@ The fuzzer found a planted defect, claims in a join with a streamed input, in 4 
 
 ## Open
 
-- A range that is claimed ahead cannot be taken back. A worker that slows to a tenth late in a query can hold two ranges for half of the query's time.
-- The fixed cost of 32 to 50 ranges for each thread, and the coordinator's cost of about 10,000 claims for each loop on 400 workers, are not measured.
+- An assignment cannot be taken back. A worker that slows to a tenth late in a query can hold two of them for half of the query's time.
+- A loop's first claim is sent when the loop starts, so each loop waits for one round trip. The lower bound does not grow with the round trip.
+- A worker made 2,800 disk reads in `route_day`, against 1,200 in 0.6.0, probably because of small ranges. This is not measured with assignments.
 - `--fault noise` draws a machine's CPU time and its stolen time independently, so its slowest worker has about half of the median speed. The 400 machines had about a third.
 - Under noise on 16 workers, half of the tasks commit 2 to 6 s before the last two. A lagging worker might first claim the buckets whose other replica lags too; that is untried.

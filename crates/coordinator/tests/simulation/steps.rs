@@ -49,7 +49,7 @@ pub fn read_buckets(buckets: &BucketSet) -> Rows {
 
 pub fn build_claim(scan: ScanId, readable_buckets: Option<BucketSet>) -> StageEvent {
     let bucket_counts = RANGE_LENGTH..=RANGE_LENGTH;
-    StageEvent::RangeClaimed(RangeClaim { scan, readable_buckets, bucket_counts, lane_count: 1 })
+    StageEvent::RangeClaimed(RangeClaim { scan, readable_buckets, bucket_counts })
 }
 
 pub fn build_report(scan: ScanId, buckets: BucketSet) -> StageEvent {

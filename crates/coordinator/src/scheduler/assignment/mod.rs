@@ -19,16 +19,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use plimsoll_protocol::bucket_map::{BUCKET_COUNT, Bucket};
-use plimsoll_protocol::cache::claims::{LoopReport, RangeClaim};
+use plimsoll_protocol::cache::claims::{LoopReport, RangeClaim, take_aligned_prefix};
 use plimsoll_protocol::cache::piece::BucketSet;
 use plimsoll_protocol::define_id;
 
 /// A task prefers its worker's queue until another is this many times as long. It thus helps a slow worker before its own
 /// queue is empty, and other workers help with that queue in turn.
 const BACKLOG_FACTOR: usize = 2;
-/// A range has at most this fraction of a lane's equal share, which bounds what a slow worker takes before it lags...
-const MIN_RANGE_COUNT_PER_LANE: usize = 32;
-/// ...and at most this fraction of what the lane would still read at its pace so far, so that all end together.
+/// Unless its claim asks for more, an assignment has at most this fraction of an equal share, which bounds what a slow
+/// worker takes before it lags...
+const EQUAL_SHARE_DIVISOR: usize = 32;
+/// ...and at most this fraction of what the task would still read at its pace so far, so that all end together.
 const REMAINING_SHARE_DIVISOR: usize = 4;
 
 define_id! {
@@ -314,22 +315,9 @@ fn choose_bucket_count(
     pending_count: usize,
     partition_count: usize,
 ) -> usize {
-    let first_count = BUCKET_COUNT.div_ceil(partition_count * MIN_RANGE_COUNT_PER_LANE);
+    let first_count = BUCKET_COUNT.div_ceil(partition_count * EQUAL_SHARE_DIVISOR);
     let remaining_count = pending_count * (assigned_count + first_count)
         / (BUCKET_COUNT - pending_count + first_count * partition_count);
-    let count =
-        first_count.min(remaining_count / REMAINING_SHARE_DIVISOR) / usize::from(claim.lane_count.max(1));
+    let count = first_count.min(remaining_count / REMAINING_SHARE_DIVISOR);
     count.min((*claim.bucket_counts.end()).into()).max((*claim.bucket_counts.start()).into()).max(1)
-}
-
-/// Returns the first of `buckets`, which is not empty, up to the end of the largest aligned window of bucket numbers that
-/// has at most `max_count` of them. The stored blocks end at such windows too.
-fn take_aligned_prefix(buckets: &BucketSet, max_count: usize) -> BucketSet {
-    let runs = buckets.get_runs();
-    let clip_runs = |end: Bucket| {
-        runs.iter().take_while(move |run| run.start < end).map(move |run| run.start..run.end.min(end))
-    };
-    let ends = (0..=BUCKET_COUNT.ilog2()).map(|bits| ((runs[0].start >> bits) + 1) << bits);
-    let end = ends.take_while(|&end| clip_runs(end).map(|run| run.len()).sum::<usize>() <= max_count).last();
-    BucketSet::from_runs(clip_runs(end.expect("the smallest window has one bucket")))
 }

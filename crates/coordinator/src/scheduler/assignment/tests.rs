@@ -1,5 +1,7 @@
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use plimsoll_protocol::cache::claims::ClaimSizer;
 use plimsoll_protocol::plan::ScanId;
 use rand::prelude::*;
 
@@ -30,7 +32,6 @@ fn build_claim(readable_buckets: &BucketSet) -> RangeClaim {
         scan: ScanId(0),
         readable_buckets: Some(readable_buckets.clone()),
         bucket_counts: 1..=BUCKET_COUNT as u16,
-        lane_count: 1,
     }
 }
 
@@ -50,22 +51,57 @@ fn claim_all(table: &mut AssignmentTable, task: TaskId, readable_buckets: &Bucke
     BucketSet::from_union(ranges.iter())
 }
 
-/// Returns the time at which the last worker ends, over that of workers with speed 1. Each claims one range ahead.
-fn measure_slowdown(speeds: &[f64], peer_count: usize) -> f64 {
+/// The rows that a worker with speed 1 reads in a second.
+const ROW_RATE: f64 = 55e6;
+
+/// Returns the seconds until the last worker ends, and the mean number of claims. Each worker claims one assignment ahead.
+fn simulate_loop(speeds: &[f64], peer_count: usize, row_count: u64, round_trip_seconds: f64) -> (f64, f64) {
     let (first, readable) = place_replicas(speeds.len(), peer_count);
     let mut table = AssignmentTable::new(1, first);
     let tasks = Vec::from_iter((0..speeds.len() as u32).map(|partition| table.open_task(partition)));
-    let mut claim = |worker: usize| table.claim_range(tasks[worker], 0, &build_claim(&readable[worker]));
-    let mut ranges = Vec::from_iter((0..speeds.len()).map(|worker| VecDeque::from_iter(claim(worker))));
-    let mut times = vec![0.0_f64; speeds.len()];
+    let mut sizers = Vec::from_iter(tasks.iter().map(|_| ClaimSizer::new(row_count, speeds.len() as u32)));
+    let mut claim_count = 0;
+    let mut claim = |worker: usize, sizer: &ClaimSizer| {
+        claim_count += 1;
+        let bucket_counts = sizer.compute_min_bucket_count()..=BUCKET_COUNT as u16;
+        table.claim_range(tasks[worker], 0, &RangeClaim { bucket_counts, ..build_claim(&readable[worker]) })
+    };
+    let mut ranges =
+        Vec::from_iter((0..speeds.len()).map(|worker| VecDeque::from_iter(claim(worker, &sizers[worker]))));
+    let mut times = vec![round_trip_seconds; speeds.len()];
     while let Some(worker) = (0..speeds.len())
         .filter(|&worker| !ranges[worker].is_empty())
         .min_by(|&left, &right| times[left].total_cmp(&times[right]))
     {
-        ranges[worker].extend(claim(worker));
-        times[worker] += ranges[worker].pop_front().unwrap().count_buckets() as f64 / speeds[worker];
+        ranges[worker].extend(claim(worker, &sizers[worker]));
+        let bucket_count = ranges[worker].pop_front().unwrap().count_buckets();
+        let seconds =
+            row_count as f64 * bucket_count as f64 / BUCKET_COUNT as f64 / ROW_RATE / speeds[worker];
+        sizers[worker].record_range(bucket_count, Duration::from_secs_f64(seconds));
+        times[worker] += seconds.max(round_trip_seconds);
     }
-    times.into_iter().fold(0.0, f64::max) * speeds.len() as f64 / BUCKET_COUNT as f64
+    (times.into_iter().fold(0.0, f64::max), f64::from(claim_count) / speeds.len() as f64)
+}
+
+/// Returns the time at which the last worker ends, over the 4 s that workers with speed 1 need.
+fn measure_slowdown(speeds: &[f64], peer_count: usize) -> f64 {
+    simulate_loop(speeds, peer_count, 4 * ROW_RATE as u64 * speeds.len() as u64, 0.0).0 / 4.0
+}
+
+#[test]
+fn a_short_loop_on_400_partitions_needs_few_round_trips() {
+    // The loops compute for 0.3 s and 0.015 s on each worker.
+    for (row_count, slow_speed, max_seconds, max_claim_count) in
+        [(6_600_000_000, 1.0, 0.38, 8.0), (6_600_000_000, 0.3, 0.45, 8.0), (330_000_000, 1.0, 0.07, 2.5)]
+    {
+        let mut speeds = vec![1.0; 400];
+        speeds[3] = slow_speed;
+        let (seconds, claim_count) = simulate_loop(&speeds, 8, row_count, 0.02);
+        assert!(
+            seconds < max_seconds && claim_count <= max_claim_count,
+            "{seconds} s and {claim_count} claims for {row_count} rows, with one worker at {slow_speed}"
+        );
+    }
 }
 
 #[test]
@@ -78,7 +114,7 @@ fn a_slow_worker_costs_about_its_share() {
         let slowdown = measure_slowdown(&speeds, 8.min(worker_count - 1));
         assert!(slowdown < max_slowdown, "{slowdown} with one of {worker_count} workers at {slow_speed}");
     }
-    assert_eq!(measure_slowdown(&[1.0, 0.25], 0), 4.0, "with one replica no bucket can move");
+    assert!((measure_slowdown(&[1.0, 0.25], 0) - 4.0).abs() < 1e-9, "with one replica no bucket can move");
 }
 
 #[test]

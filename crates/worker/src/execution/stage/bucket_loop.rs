@@ -4,7 +4,8 @@
 //! another, and a range's tables fit in the CPU's caches. Those operators see a single lane, and spill as they always
 //! do if a range turns out too large. A `ReadCache` outside a `ForEachBucket` is a loop over itself.
 //!
-//! A lane claims its next range when it starts one, so it waits for no round trip and can read ahead.
+//! The task claims its next assignment when it starts one, so it waits for no round trip. A lane cuts its next range from
+//! the assignments when it starts one, so it can read ahead.
 
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -12,13 +13,16 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU16, AtomicUsize};
+use std::time::Instant;
 
 use futures::FutureExt;
 use futures::future::try_join;
 use parking_lot::Mutex;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::bucket_map::BUCKET_COUNT;
-use plimsoll_protocol::cache::claims::{LoopReport, RangeClaim};
+use plimsoll_protocol::cache::claims::{
+    ClaimSizer, LoopReport, RangeClaim, compute_bucket_count, take_aligned_prefix,
+};
 use plimsoll_protocol::cache::piece::BucketSet;
 use plimsoll_protocol::cache::plan::{CacheRead, CachedRows};
 use plimsoll_protocol::execution::StageEvent;
@@ -54,10 +58,26 @@ struct BucketLoop<'a> {
     reads: Vec<LoopRead>,
     /// By node id: compiled expressions, and spools.
     shared_values: Mutex<BTreeMap<usize, Arc<dyn Any + Send + Sync>>>,
-    /// `Some` until the first claim.
-    readable_buckets: Mutex<Option<BucketSet>>,
+    /// A lane holds this lock while it waits for an assignment.
+    backlog: tokio::sync::Mutex<Backlog>,
+    sizer: Mutex<ClaimSizer>,
+    finished_buckets: Mutex<BucketSet>,
+    /// The bounds of a range.
     min_bucket_count: u16,
     max_bucket_count: AtomicU16,
+}
+
+/// The assigned buckets that are in no range yet, and the state of the task's claims.
+#[derive(Default)]
+struct Backlog {
+    buckets: BucketSet,
+    /// `Some` until the first claim.
+    readable_buckets: Option<BucketSet>,
+    /// The buckets of the last assignment, and of all earlier ones.
+    last_count: usize,
+    earlier_count: usize,
+    has_pending_claim: bool,
+    is_exhausted: bool,
 }
 
 /// A range whose reads may have started.
@@ -83,19 +103,52 @@ impl Iteration<'_> {
 }
 
 impl BucketLoop<'_> {
-    /// Claims a range to follow `previous`. It first waits while the execution is suspended, or has a backlog to send.
-    async fn claim_range(&self, lanes: &Lanes, previous: Option<&OpenRange>) -> Result<Option<OpenRange>> {
-        lanes.wait_while_suspended().await?;
-        lanes.wait_for_credit().await?;
+    /// Does nothing if a claim is pending.
+    fn send_claim(&self, backlog: &mut Backlog) {
+        if std::mem::replace(&mut backlog.has_pending_claim, true) {
+            return;
+        }
+        let scale_to_lanes =
+            |count: u16| (usize::from(count) * self.execution.config.thread_count).min(BUCKET_COUNT) as u16;
+        let min_count =
+            self.sizer.lock().compute_min_bucket_count().max(scale_to_lanes(self.min_bucket_count));
         (self.execution.report)(StageEvent::RangeClaimed(RangeClaim {
             scan: self.id,
-            readable_buckets: self.readable_buckets.lock().take(),
-            bucket_counts: self.min_bucket_count..=self.max_bucket_count.load(Relaxed),
-            lane_count: self.execution.config.thread_count as u16,
+            readable_buckets: backlog.readable_buckets.take(),
+            bucket_counts: min_count..=scale_to_lanes(self.max_bucket_count.load(Relaxed)).max(min_count),
         }));
-        let assignment =
-            lanes.wait_unless_stopped(WaitCause::Input, self.execution.ranges[&self.id].1.recv());
-        let Some(buckets) = assignment.await?.expect("the execution holds the sender") else {
+    }
+
+    /// Returns the buckets of a lane's next range, or `None` if none remains for this task.
+    async fn take_buckets(&self) -> Option<BucketSet> {
+        let backlog = &mut *self.backlog.lock().await;
+        if backlog.buckets.is_empty() && !backlog.is_exhausted {
+            self.send_claim(backlog);
+            let assignment = self.execution.ranges[&self.id].1.recv().await;
+            backlog.buckets = assignment.expect("the execution holds the sender").unwrap_or_default();
+            backlog.earlier_count +=
+                std::mem::replace(&mut backlog.last_count, backlog.buckets.count_buckets());
+            (backlog.has_pending_claim, backlog.is_exhausted) = (false, backlog.buckets.is_empty());
+        }
+        if backlog.is_exhausted {
+            return None;
+        }
+        if self.finished_buckets.lock().count_buckets() >= backlog.earlier_count {
+            self.send_claim(backlog);
+        }
+        let lane_share = backlog.last_count.div_ceil(self.execution.config.thread_count);
+        let max_count =
+            lane_share.clamp(self.min_bucket_count.into(), self.max_bucket_count.load(Relaxed).into());
+        let buckets = take_aligned_prefix(&backlog.buckets, max_count);
+        backlog.buckets = backlog.buckets.compute_difference(&buckets);
+        Some(buckets)
+    }
+
+    /// Opens a range to follow `previous`. It first waits while the execution is suspended, or has rows to send.
+    async fn open_range(&self, lanes: &Lanes, previous: Option<&OpenRange>) -> Result<Option<OpenRange>> {
+        lanes.wait_while_suspended().await?;
+        lanes.wait_for_credit().await?;
+        let Some(buckets) = lanes.wait_unless_stopped(WaitCause::Input, self.take_buckets()).await? else {
             return Ok(None);
         };
         let sources = Vec::from_iter(self.reads.iter().map(|read| read.scan.open_range(&buckets)));
@@ -105,11 +158,6 @@ impl BucketLoop<'_> {
         }
         Ok(Some(OpenRange { buckets, sources }))
     }
-}
-
-/// Returns how many buckets have `part` of the `total` of all buckets.
-fn compute_bucket_count(part: u64, total: u64) -> u16 {
-    (part * BUCKET_COUNT as u64 / total.max(1)).clamp(1, BUCKET_COUNT as u64) as u16
 }
 
 impl<'a> StageRunner<'a> {
@@ -144,23 +192,30 @@ impl<'a> StageRunner<'a> {
             id: reads[0].scan,
             reads: loop_reads,
             shared_values: Mutex::default(),
-            readable_buckets: Mutex::new(Some(buckets)),
+            backlog: Backlog { readable_buckets: Some(buckets), ..Backlog::default() }.into(),
+            sizer: ClaimSizer::new(row_count, self.stage.width).into(),
+            finished_buckets: Mutex::default(),
             min_bucket_count,
             max_bucket_count: compute_bucket_count(target_bytes as u64, state_bytes)
                 .max(min_bucket_count)
                 .into(),
         };
         let (lanes, counters) = (&*self.create_lanes(&run.context, output), &run.context.counters);
-        let finished_buckets = &Mutex::new(BucketSet::default());
+        let finished_buckets = &bucket_loop.finished_buckets;
         let run_lane = |lane| async move {
-            let mut next_range = bucket_loop.claim_range(lanes, None).await?;
+            let mut next_range = bucket_loop.open_range(lanes, None).await?;
             while let Some(range) = next_range {
                 let iteration = Iteration { bucket_loop, lanes, lane, range };
                 let (runner, range) =
                     (StageRunner { iteration: Some(&iteration), ..*self }, &iteration.range);
                 // A claim that fails because the output is closed must not drop rows that have passed a LIMIT.
-                let claim = bucket_loop.claim_range(lanes, Some(range)).map(Ok);
-                let result = try_join(claim, runner.run_node(body, output)).await;
+                let claim = bucket_loop.open_range(lanes, Some(range)).map(Ok);
+                let start_time = Instant::now();
+                let run = runner.run_node(body, output).inspect(|_| {
+                    let duration = start_time.elapsed() / lane_count as u32;
+                    bucket_loop.sizer.lock().record_range(range.buckets.count_buckets(), duration);
+                });
+                let result = try_join(claim, run).await;
                 counters
                     .output_row_count
                     .fetch_max(body.context.counters.output_row_count.load(Relaxed), Relaxed);
