@@ -70,3 +70,11 @@ def test_guard_in_a_condition_beside_a_join_protects_a_subquery_output(connectio
 def test_char_ignores_spaces_of_an_array_parameter_with_two_uses(connection):
     sql = "SELECT id::char(4) = ANY ($1) AND id::text = ANY ($1) FROM items WHERE id = 1"
     check_equal(fetch_text_or_sqlstate(connection, sql, [(None, '{"1  "}')]), [[b"t"]])
+
+
+@pytest.mark.parametrize("condition", ["a.id <= b.size + 1", "a.id = b.size OR a.id = b.size + 1"])
+def test_join_without_an_equality_does_not_overflow_on_a_rejected_row(empty_cluster, condition):
+    sql = f"""SELECT count(*) FROM (VALUES (1), (2)) a (id)
+        JOIN (VALUES (1, 1), (3, 2147483647)) b (id, size) ON a.id >= b.id AND ({condition})"""
+    with empty_cluster.connect(options="-cforce_distribution=hash") as connection:
+        check_equal(fetch_rows_or_sqlstate(connection, sql), [(2,)])

@@ -191,6 +191,30 @@ def test_bound_fails_only_on_a_row_that_the_key_matches(connection, join):
         connection.execute(sql.format(2))
 
 
+@pytest.mark.parametrize("join_name", ["left", "full", "semi"])
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "a.id = 4 / b.divisor OR a.id IS NULL AND 4 / b.divisor IS NULL",
+        "a.id = b.size + 1 OR a.id = b.size",
+        "a.id = ANY (ARRAY[b.size + 1, b.size])",
+        "a.day < b.day + b.size",
+        "a.day BETWEEN b.day AND b.day + b.size",
+    ],
+)
+def test_operand_does_not_fail_on_a_row_that_the_key_rejects(connection, postgres, condition, join_name):
+    sql = JOINS[join_name].format(
+        a="(SELECT * FROM (VALUES (1, 0, date '2026-01-02'), (4, 0, '2026-01-09')) v (id, num0, day))",
+        b="""(SELECT * FROM (VALUES (1, 4, 1, date '2026-01-02'), (3, 0, 2147483647, '2026-01-02'),
+            (4, 2, 3, '2026-01-02')) v (id, divisor, size, day))""",
+        on=f"a.id = b.id AND ({condition})",
+    )
+    with connection.transaction():
+        # A run-time filter would drop the failing row first.
+        connection.execute("SET LOCAL force_runtime_filters = never")
+        assert Counter(connection.execute(sql)) == Counter(postgres.execute(sql)), sql
+
+
 @pytest.mark.parametrize(
     ("join", "text"),
     [

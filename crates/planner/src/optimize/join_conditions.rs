@@ -55,15 +55,17 @@ impl Comparison {
     }
 }
 
-/// Whether `operand` may be evaluated for the rows that a join's keys reject. Arithmetic on dates and timestamps
+/// Whether `operand` may be evaluated for the rows that a join's keys reject. Adding a constant to a date or timestamp
 /// counts too, since it overflows only after 290,000 years.
 pub fn can_precede_keys(operand: &Expr, types: &[DataType]) -> bool {
     match operand {
         Expr::Call {
-            function: Function::Add | Function::Subtract | Function::Cast,
+            function: function @ (Function::Add | Function::Subtract | Function::Cast),
             arguments,
             data_type: DataType::Date32 | DataType::Timestamp(..),
-        } => {
+        } if *function == Function::Cast
+            || arguments.iter().any(|argument| matches!(argument, Expr::Literal(..))) =>
+        {
             !is_partial(operand, types) && arguments.iter().all(|argument| can_precede_keys(argument, types))
         }
         _ => is_speculatable(operand, types),
@@ -89,6 +91,7 @@ pub fn split_single_inequality(
 }
 
 /// Returns `a IS NOT DISTINCT FROM b` for `a = b OR a IS NULL AND b IS NULL`. One is true only if the other is.
+/// A key's operands are evaluated for all rows, so they must not fail.
 pub fn convert_null_safe_equality(predicate: &Expr, types: &[DataType]) -> Option<Expr> {
     let (Function::Or, [first, second]) = get_call(predicate)? else { return None };
     let (operands, tests) =
@@ -107,6 +110,6 @@ pub fn convert_null_safe_equality(predicate: &Expr, types: &[DataType]) -> Optio
     let is_match = [0, 1]
         .into_iter()
         .any(|index| is_tested(operands[0], tests[index]) && is_tested(operands[1], tests[1 - index]));
-    (is_match && is_deterministic(predicate))
+    (is_match && operands.iter().all(|operand| can_precede_keys(operand, types)))
         .then(|| build_predicate(Function::IsNotDistinctFrom, operands.map(Expr::clone)))
 }

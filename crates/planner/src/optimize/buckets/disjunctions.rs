@@ -35,11 +35,12 @@ impl Branch {
     }
 
     /// Keeps the conjuncts of `term` that may be evaluated for all rows. Returns `None` if there is none.
-    fn from_term(term: Expr, columns: &[ColumnSet; 2], types: &[DataType]) -> Option<Self> {
+    /// If the join `has_keys`, those guard the term against an overflow.
+    fn from_term(term: Expr, has_keys: bool, columns: &[ColumnSet; 2], types: &[DataType]) -> Option<Self> {
         let mut branch = Self::default();
         for (position, conjunct) in split_conjuncts(term).into_iter().enumerate() {
             let is_safe = |operand: &Expr| {
-                can_precede_keys(operand, types) || position == 0 && !is_partial(operand, types)
+                can_precede_keys(operand, types) || position == 0 && !has_keys && !is_partial(operand, types)
             };
             if let Some(index) = columns.iter().position(|columns| reads_only(&conjunct, columns)) {
                 branch.filters[index].extend(is_speculatable(&conjunct, types).then_some(conjunct));
@@ -132,8 +133,9 @@ impl Rewriter<'_> {
         }
         let (columns, mut branches) =
             ([0, 1].map(|index| inputs[index].collect_columns()), vec![Branch::default()]);
+        let has_keys = !self.list_keys(inputs, conditions).is_empty();
         for terms in disjunctions.into_iter().filter(|terms| terms.len() <= MAX_BRANCH_COUNT) {
-            let parts = terms.into_iter().map(|term| Branch::from_term(term, &columns, self.types));
+            let parts = terms.into_iter().map(|term| Branch::from_term(term, has_keys, &columns, self.types));
             let parts = parts.collect::<Option<Vec<_>>>();
             let Some(parts) = parts.filter(|parts| parts.iter().any(|part| !part.keys.is_empty())) else {
                 continue;

@@ -1,7 +1,7 @@
 //! Joins on `value = ANY (array)`: each distinct element of the array becomes a key.
 
 use arrow::datatypes::DataType;
-use plimsoll_expr::SqlType;
+use plimsoll_expr::{SqlType, has_fallible_arithmetic};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Function, Scalar};
 
@@ -20,6 +20,11 @@ type Membership = (usize, [Expr; 2]);
 impl Rewriter<'_> {
     pub(super) fn find_membership(&self, inputs: &[Relation], conditions: &[Expr]) -> Option<Membership> {
         let membership = conditions.iter().find_map(|condition| self.find_arrays(inputs, condition));
+        // The join's keys guard the operands against an overflow.
+        let membership = membership.filter(|(_, arrays)| {
+            arrays.iter().all(|array| !has_fallible_arithmetic(array, self.types))
+                || self.list_keys(inputs, conditions).is_empty()
+        });
         membership.filter(|_| self.has_many_matches(inputs, conditions, PAIRS_PER_COPIED_ROW))
     }
 
