@@ -187,3 +187,13 @@ def test_null_sample_changes_no_quotient(tmp_path, null_type, value, expected):
     with Cluster(config, tmp_path / "state") as cluster, cluster.connect() as connection:
         assert connection.execute("SELECT max(x / 2) FROM small").fetchall() == [(expected,)]
         assert connection.execute("SELECT max(x / 2) FROM large").fetchall() == [(expected,)]
+
+
+@pytest.mark.parametrize("values", [{2: 3, 3: 5.0}, {2: 5.0, 3: 3}], ids=["integer_first", "float_first"])
+def test_null_sample_gets_the_common_type_of_the_unsampled_files(tmp_path, values):
+    (directory := tmp_path / "data/readings").mkdir(parents=True)
+    for index in range(260):
+        column = pa.array([values[index]]) if index in values else pa.array([None], pa.float64())
+        pq.write_table(pa.table({"x": column}), directory / f"{index:03}.parquet")
+    with Cluster(ClusterConfig(data=tmp_path / "data", worker_count=1), tmp_path / "state") as cluster:
+        assert cluster.fetch_value("SELECT sum(x / 2) FROM readings") == 4

@@ -8,7 +8,7 @@ use plimsoll_protocol::expr::{Scalar, get_type_tag};
 use plimsoll_protocol::scan::{ColumnFormat, NestedLayout, PhysicalType};
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_scan::types::{
-    advise_declaration, format_type, get_engine_type, is_convertible, is_exact_declaration,
+    advise_declaration, format_type, get_engine_type, is_convertible, is_exact_declaration, merge_types,
 };
 use plimsoll_scan::{FileColumn, Footer, RangeIndex};
 
@@ -58,6 +58,8 @@ pub struct TableColumn {
     pub parts: Vec<TableColumn>,
     pub(crate) type_source: TypeSource,
     /// Whether a partial sample has no value of it. Writers give such a column any type.
+    pub(crate) has_null_sample: bool,
+    /// Whether it still has the type of such a sample, and not that of a file with values.
     pub(crate) has_arbitrary_type: bool,
     /// Its type in the log, if it is declared with another. Its default and partition values have this type.
     pub(crate) logged_type: Option<DataType>,
@@ -170,6 +172,7 @@ impl TableColumn {
             variable_scale: None,
             parts: Vec::new(),
             type_source: TypeSource::Declaration,
+            has_null_sample: false,
             has_arbitrary_type: false,
             logged_type: None,
             statistics_index: None,
@@ -348,9 +351,9 @@ impl TableColumn {
         )
     }
 
-    /// Returns whether converting the values of `stored` to an arbitrary type could change an answer, such as a quotient.
+    /// If the sample has no values, returns whether converting those of `stored` could change an answer, such as a quotient.
     pub(crate) fn needs_stored_type(&self, stored: &FileColumn) -> bool {
-        let (true, false, Ok((_, format))) = (self.has_arbitrary_type, stored.is_all_null, &stored.storage)
+        let (true, false, Ok((_, format))) = (self.has_null_sample, stored.is_all_null, &stored.storage)
         else {
             return false;
         };
@@ -359,6 +362,9 @@ impl TableColumn {
             stored_type != self.data_type
                 && types.into_iter().all(plimsoll_expr::is_number)
                 && !types.into_iter().all(DataType::is_integer)
+                && (self.has_arbitrary_type
+                    || merge_types(&self.data_type, &stored_type)
+                        .is_some_and(|merged| merged != self.data_type))
         })
     }
 

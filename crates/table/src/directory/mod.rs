@@ -145,9 +145,10 @@ impl DirectorySource {
             inference::build_definition(&normalize_url(url)?, &sample, is_partial, keys, declaration)?;
         for column in definition.columns.iter_mut().filter(|column| column.type_source == TypeSource::Files) {
             let mut stored = sample.iter().map(|(_, footer)| column.find_stored_column(footer));
-            column.has_arbitrary_type = is_partial
+            column.has_null_sample = is_partial
                 && stored
                     .all(|stored| stored.is_ok_and(|stored| stored.is_none_or(|stored| stored.is_all_null)));
+            column.has_arbitrary_type = column.has_null_sample;
         }
         apply_widening(&mut definition, &declaration.widened_columns);
         let mut unseen_names = Vec::from_iter(declaration.columns.iter().map(|column| column.name().clone()));
