@@ -29,6 +29,8 @@ const RESTART_DIVISOR: u32 = 5;
 const MERGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// It waits this much longer for their fills, which may themselves be waiting for its slots.
 const FORCED_FILL_TIMEOUT: Duration = Duration::from_secs(20);
+/// This many compatible passes with tasks read at once, since one leaves the CPUs idle during its input step and its claims.
+const MAX_READING_PASS_COUNT: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SharingMode {
@@ -167,27 +169,34 @@ fn is_saturating(Execution { unit, run, .. }: &Execution) -> bool {
     })
 }
 
-/// Behind a more urgent compatible execution, a unit would hardly progress, and could no longer be merged. It also waits
-/// for the merge that a compatible one leads: two merges would plan for the same units, and only one would get them.
-/// A streaming execution leaves each worker idle while it waits for the slowest. So tasks wait behind it only while their
-/// merge would be offered it, and could yield to it again and again.
-fn is_held(workload: &Workload, execution: &Execution, profile: SharingProfile, now: Duration) -> bool {
+/// Whether `other` is saturating and more urgent than `unit`.
+fn is_ahead(other: &Execution, unit: &Unit) -> bool {
+    is_saturating(other) && other.unit.get_priority() < unit.get_priority()
+}
+
+/// Behind a more urgent compatible execution, a streaming unit would hardly progress, and could no longer be merged. The same holds
+/// for a unit with tasks behind [`MAX_READING_PASS_COUNT`] with tasks. Both wait for one that has not started, to which they could
+/// yield repeatedly, and for the merge that a compatible one leads: two merges would plan for the same units, and only one would get them.
+fn is_held(workload: &Workload, execution: &Execution, profile: SharingProfile) -> bool {
     let unit = &execution.unit;
     let may_wait = !is_overdue(workload, unit);
-    workload.executions.values().any(|other| {
-        let mut offered = other.unit.merging.pending.iter().flat_map(|(request, _)| &request.units);
-        let is_ahead = execution.run.is_none()
-            && is_saturating(other)
-            && (other.unit.plan.decoded.has_tasks()
-                || !unit.plan.decoded.has_tasks()
-                || other.run.is_none()
-                || has_barely_started(workload, other, now))
-            && other.unit.get_priority() < unit.get_priority();
-        offered.any(|(id, _)| *id == unit.id)
-            || may_wait
-                && (is_ahead || other.unit.merging.pending.is_some())
-                && profile.is_compatible(SharingProfile::from_execution(workload, other))
-    })
+    let mut reading_pass_count = 0;
+    for other in workload.executions.values() {
+        let pending = &other.unit.merging.pending;
+        if pending.iter().flat_map(|(request, _)| &request.units).any(|(id, _)| *id == unit.id) {
+            return true;
+        }
+        if may_wait
+            && (pending.is_some() || execution.run.is_none() && is_ahead(other, unit))
+            && profile.is_compatible(SharingProfile::from_execution(workload, other))
+        {
+            if pending.is_some() || other.run.is_none() || !unit.plan.decoded.has_tasks() {
+                return true;
+            }
+            reading_pass_count += usize::from(other.unit.plan.decoded.has_tasks());
+        }
+    }
+    reading_pass_count >= MAX_READING_PASS_COUNT
 }
 
 #[derive(Default)]
@@ -222,7 +231,7 @@ impl Merger {
             let Some(profile) = SharingProfile::from_execution(workload, leader) else {
                 return Some(leader_id);
             };
-            if is_held(workload, leader, profile, now) {
+            if is_held(workload, leader, profile) {
                 continue;
             }
             if leader.unit.merging.examined_arrival_count != self.arrival_count {
@@ -313,10 +322,10 @@ fn list_offered_units(
 ) -> Option<(Vec<(UnitId, Vec<QueryId>)>, MergeOptions)> {
     let may_yield =
         leader.run.is_none() && !leader.unit.merging.is_chosen && !is_overdue(workload, &leader.unit);
-    // A leader that must run next would hold up a more urgent unit, which leads a merge of its own.
+    // A leader that must run next would hold up a more urgent unit, which leads a merge of its own. So does one that is reading ahead of it.
     let placed_ids = workload.find_executions(|other| {
         other.id != leader.id
-            && (other.run.is_none() || has_barely_started(workload, other, now))
+            && (other.run.is_none() || has_barely_started(workload, other, now) && !is_ahead(other, &leader.unit))
             && profile.is_compatible(SharingProfile::from_execution(workload, other))
             && (may_yield || other.unit.get_priority() >= leader.unit.get_priority())
     });
@@ -355,8 +364,9 @@ fn list_offered_units(
     }
     let is_due = |(unit_id, query_ids): &(UnitId, Vec<QueryId>)| {
         let mut times = query_ids.iter().map(|id| clock.convert_time(workload.queries[id].submitted_at));
+        // Yielding to a unit that already runs would change nothing, so the leader would request the same merge again.
         *unit_id == leader.unit.id
-            || may_yield && times.any(|time| leader.unit.priority_state.may_be_overtaken(time))
+            || may_yield && workload.find_unit(*unit_id).is_none_or(|other| other.run.is_none()) && times.any(|time| leader.unit.priority_state.may_be_overtaken(time))
     };
     units.sort_by_cached_key(|unit| !is_due(unit));
     let options = MergeOptions {

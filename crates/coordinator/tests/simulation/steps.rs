@@ -204,3 +204,20 @@ fn a_worker_without_memory_for_a_task_holds_up_no_other() {
     assert_eq!(world.records[&blocker_id].response, None);
     world.check_final_state();
 }
+
+#[test]
+fn three_passes_read_at_once_and_later_queries_wait() {
+    for seed in 0..20 {
+        let mut world = World::start(seed, (1, WORKER_COUNT), parse_limits(&[]), None);
+        for _ in 0..8 {
+            // With this statement seed, every merge chooses a single query.
+            world.submit_query(0, "ann", Statement { seed: 8, ..STATEMENT }).unwrap();
+        }
+        run_until(&mut world, |world| count_read_rows(world) >= RANGE_COUNT as u64 / 3);
+        let started_count = world.records.values().filter(|record| !record.starts.is_empty()).count();
+        assert_eq!(started_count, 3, "seed {seed}");
+        world.check_final_state();
+        assert!(world.records.values().all(|record| record.response == Some(Ok(()))), "seed {seed}");
+        assert_eq!(count_read_rows(&world), 8 * RANGE_COUNT as u64, "seed {seed}");
+    }
+}
