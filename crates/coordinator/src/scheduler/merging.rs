@@ -325,7 +325,8 @@ fn list_offered_units(
     // A leader that must run next would hold up a more urgent unit, which leads a merge of its own. So does one that is reading ahead of it.
     let placed_ids = workload.find_executions(|other| {
         other.id != leader.id
-            && (other.run.is_none() || has_barely_started(workload, other, now) && !is_ahead(other, &leader.unit))
+            && (other.run.is_none()
+                || has_barely_started(workload, other, now) && !is_ahead(other, &leader.unit))
             && profile.is_compatible(SharingProfile::from_execution(workload, other))
             && (may_yield || other.unit.get_priority() >= leader.unit.get_priority())
     });
@@ -366,7 +367,9 @@ fn list_offered_units(
         let mut times = query_ids.iter().map(|id| clock.convert_time(workload.queries[id].submitted_at));
         // Yielding to a unit that already runs would change nothing, so the leader would request the same merge again.
         *unit_id == leader.unit.id
-            || may_yield && workload.find_unit(*unit_id).is_none_or(|other| other.run.is_none()) && times.any(|time| leader.unit.priority_state.may_be_overtaken(time))
+            || may_yield
+                && workload.find_unit(*unit_id).is_none_or(|other| other.run.is_none())
+                && times.any(|time| leader.unit.priority_state.may_be_overtaken(time))
     };
     units.sort_by_cached_key(|unit| !is_due(unit));
     let options = MergeOptions {

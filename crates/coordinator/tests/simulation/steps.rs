@@ -81,6 +81,10 @@ fn count_read_rows(world: &World) -> u64 {
     world.environment.exchanges.read_row_counts.values().sum()
 }
 
+fn count_started_queries(world: &World) -> usize {
+    world.records.values().filter(|record| !record.starts.is_empty()).count()
+}
+
 fn run_until(world: &mut World, is_met: impl Fn(&World) -> bool) {
     let deadline = world.environment.now + Duration::from_secs(60);
     while !is_met(world) {
@@ -214,10 +218,27 @@ fn three_passes_read_at_once_and_later_queries_wait() {
             world.submit_query(0, "ann", Statement { seed: 8, ..STATEMENT }).unwrap();
         }
         run_until(&mut world, |world| count_read_rows(world) >= RANGE_COUNT as u64 / 3);
-        let started_count = world.records.values().filter(|record| !record.starts.is_empty()).count();
-        assert_eq!(started_count, 3, "seed {seed}");
+        assert_eq!(count_started_queries(&world), 3, "seed {seed}");
         world.check_final_state();
         assert!(world.records.values().all(|record| record.response == Some(Ok(()))), "seed {seed}");
         assert_eq!(count_read_rows(&world), 8 * RANGE_COUNT as u64, "seed {seed}");
+    }
+}
+
+#[test]
+fn workers_admit_four_large_tasks_of_several_coordinators() {
+    for seed in 0..20 {
+        let mut world = World::start(seed, (6, WORKER_COUNT), parse_limits(&[]), None);
+        for index in 0..6 {
+            // The last two arrive later and have later deadlines, so they pass no running task.
+            run_until(&mut world, |world| index < 4 || count_started_queries(world) == 4);
+            let estimated_cpu_ms = 100_000 * (index as u64 + 1);
+            let statement = Statement { estimated_cpu_ms, estimated_memory_bytes: 1 << 30, ..STATEMENT };
+            world.submit_query(index, "ann", statement).unwrap();
+        }
+        run_until(&mut world, |world| count_read_rows(world) >= RANGE_COUNT as u64 * 3 / 4);
+        assert_eq!(count_started_queries(&world), 4, "seed {seed}");
+        world.check_final_state();
+        assert!(world.records.values().all(|record| record.response == Some(Ok(()))), "seed {seed}");
     }
 }

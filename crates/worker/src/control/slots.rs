@@ -16,8 +16,9 @@
 //! A running execution that no longer fits beside earlier running ones is *suspended*: it takes no further splits,
 //! since it would only spill their rows.
 //!
-//! An execution with [tasks](plimsoll_protocol::steps) needs only the former. Its task is suspended on this worker until it fits
-//! beside the earlier tasks, and beside what the other earlier executions really hold, since those often wait for other workers.
+//! An execution with [tasks](plimsoll_protocol::steps) needs only the former, unless four earlier ones have yet to read their input.
+//! Its task is suspended on this worker until it fits beside the earlier tasks, and beside what the other earlier executions really
+//! hold, since those often wait for other workers.
 //!
 //! A grant is tentative until its execution starts, and is recalled if an earlier deadline needs the room. Every
 //! worker orders requests alike, so the first in the cluster waits only for running executions, whichever
@@ -43,6 +44,8 @@ const MAX_SHARED_SLOT_COUNT: u64 = 64;
 const OVERLAP_DIVISOR: u64 = 5;
 /// The minimum of a task that would be suspended leaves this fraction of the shared capacity to more urgent requests.
 const URGENT_RESERVE_DIVISOR: u64 = 4;
+/// A task that would be suspended gets no slot behind this many reading ones of its class, whose memory its minimum and inputs would take.
+const MAX_READING_TASK_COUNT: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum GrantState {
@@ -126,6 +129,7 @@ impl Capacity {
 struct Claims {
     bytes: u64,
     is_any_reading: bool,
+    reading_task_count: u32,
 }
 
 impl Claims {
@@ -311,6 +315,7 @@ impl Slots {
                 || claims.bytes + needed_bytes <= self.pool_bytes
                 || has_tasks
                     && !slot.is_running()
+                    && claims.reading_task_count < MAX_READING_TASK_COUNT
                     && planned.shared_bytes >= slot.request.minimum_bytes + urgent_reserve_bytes;
             let required_bytes = slot.request.minimum_bytes + slot.request.scratch_bytes;
             let scratch_capacity_bytes = compute_scratch_capacity(self.pool_bytes as usize) as u64;
@@ -334,6 +339,7 @@ impl Slots {
             if !is_silent(slot.connection) && !awaits_scratch && !awaits_index {
                 let reading_bytes = is_reading.then_some(expected_bytes);
                 all_claims.add_claim(used_bytes, reading_bytes);
+                all_claims.reading_task_count += u32::from(has_tasks && is_reading);
                 if slot.is_running() {
                     running_claims.add_claim(used_bytes, reading_bytes);
                     task_claims
