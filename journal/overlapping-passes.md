@@ -37,3 +37,8 @@ From the timelines and the planner's rules; the runs recorded neither classes no
   Each burst had such a pass among its last two. Merging across classes would need a rule for the group's share of the CPUs, and holds that cannot starve long queries.
 - Many variants that ran alone read a week or a month, for 15 to 40 CPU seconds against 135 for the whole table. A pass reads the union of rows and columns, so they save little.
 - The planner assumes 36 B for a partial group, where 11 is true, and penalizes a pass whose groups crowd the pool. Its part is unknown. Passes of 10 and 13 members did form.
+
+## Open
+
+One of about 320 further simulation seeds with steps failed the 60 s check for restarts: after a cut from its coordinator, a query waited for memory on the only worker.
+It also failed without the workers' new rule, and not with the old holds, which give another history. Whether the check or the scheduler is wrong is unknown.
