@@ -39,6 +39,7 @@ About 160 statements found two routes, and reading the code found the others.
 | Rows inserted into a temporary table are copied or exported for all readers | It counts like a saved result | Tracking the origin of each insert |
 | A link below a table | It is checked for each statement | A check inside the listing, which statements of different roles share |
 | A cast below a view's join quotes an excluded row | The view is a security barrier (`OFFSET 0`), and the message is replaced | Replacing the message alone: success or failure still tells one bit |
+| A user's second query shares a pass with its query of a barrier view. The group's estimated memory was 9.4 KiB for `amount >= 7001` and 9.2 KiB for `>= 7002`, which reveals a hidden maximum | A query with a barrier runs alone | Hiding the figures of every member, which takes `EXPLAIN ANALYZE` from unrelated users |
 
 Of 45 spellings of a password, 7 reached the audit log, such as `ALTER USER ... SET PASSWORD =`. In 336 requests to a store of edab888, one right differed
 after the upgrade: a writer who was made a reader can drop what it owns, as in PostgreSQL. This was left.

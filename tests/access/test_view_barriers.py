@@ -1,6 +1,7 @@
 """A view with its owner's rights reveals none of the rows that it excludes."""
 
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -104,3 +105,18 @@ def test_plans_and_statistics_are_hidden(sessions):
     assert sessions.fetch_rows("rita", sql.format(hidden_id)) == [(False, False)]
     assert sessions.fetch_rows("rita", sql.format(visible_id)) == [(True, True)]
     assert sessions.fetch_rows("admin", sql.format(hidden_id)) == [(True, True)]
+
+
+def test_figures_of_a_shared_pass_do_not_describe_excluded_rows(sessions):
+    sessions["admin"].execute(f"CREATE OR REPLACE VIEW v AS {VIEWS[3]}")
+
+    def fetch_query_id(sql):
+        with sessions.connect(user="rita", password=PASSWORD) as connection:
+            connection.execute("SET force_group_size = 2; SET partition_cache = off")
+            return fetch_with_id(connection, sql)[0]
+
+    queries = ["SELECT id FROM included GROUP BY id", "SELECT count(*) FROM v WHERE amount >= 7001"]
+    with ThreadPoolExecutor() as executor:
+        query_id, _ = executor.map(fetch_query_id, queries)
+    sql = f"SELECT shared_with_count FROM system.queries WHERE query_id = '{query_id}'"
+    assert sessions.fetch_rows("rita", sql) == [(0,)]

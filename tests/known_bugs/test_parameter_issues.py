@@ -54,3 +54,16 @@ def test_untyped_upper_bound_gets_the_type_of_the_value(connection):
         [(None, "2026-03-02"), (None, "2026-03-03")],
     )
     check_equal(fetch_text_or_sqlstate(connection, sql, parameters), [[b"t"]])
+
+
+@pytest.mark.parametrize(
+    ("sql", "text", "expected"),
+    [
+        ("UPDATE parcels SET weight = $1 RETURNING $1 / 2", "5", b"2"),
+        ("UPDATE parcels SET id = $1 RETURNING $1 + weight", "1.25", b"6.25"),
+    ],
+)
+def test_parameter_of_set_and_returning_gets_its_type_from_returning(connection, sql, text, expected):
+    with connection.transaction(force_rollback=True):
+        outcome = fetch_text_or_sqlstate(connection, sql, [(None, text)])
+    check_equal(outcome, [[expected]])

@@ -78,3 +78,20 @@ def test_join_without_an_equality_does_not_overflow_on_a_rejected_row(empty_clus
         JOIN (VALUES (1, 1), (3, 2147483647)) b (id, size) ON a.id >= b.id AND ({condition})"""
     with empty_cluster.connect(options="-cforce_distribution=hash") as connection:
         check_equal(fetch_rows_or_sqlstate(connection, sql), [(2,)])
+
+
+def test_subquery_with_only_an_outer_condition_has_no_row(connection):
+    sql = "SELECT count(*) FROM items i WHERE (SELECT id FROM items WHERE i.id = 7) = 1"
+    check_equal(fetch_rows_or_sqlstate(connection, sql), [(0,)])
+
+
+@pytest.mark.parametrize(
+    "term",
+    [
+        "SELECT max(n) + 1 FROM r HAVING max(n) < 3",
+        "SELECT n + 1 FROM items LEFT JOIN r ON n = id WHERE n < 3",
+    ],
+)
+def test_invalid_recursive_term_is_refused(connection, term):
+    sql = f"WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL {term}) TABLE r"
+    check_equal(fetch_rows_or_sqlstate(connection, sql), "42P19")

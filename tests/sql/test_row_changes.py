@@ -167,6 +167,20 @@ def test_statement_has_the_outcome_of_postgres(clients, sql):
     assert actual == expected
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "DELETE FROM t WHERE id = 1; TRUNCATE t; INSERT INTO t VALUES (5)",
+        "DELETE FROM t WHERE price IS NULL; ALTER TABLE t ALTER price SET NOT NULL",
+        "UPDATE t SET id = 5; DROP TABLE t; CREATE TABLE t AS SELECT 6 AS id",
+    ],
+)
+def test_transaction_does_not_conflict_with_its_own_deletion(clients, sql):
+    statements = ["BEGIN", *sql.split(";"), "TABLE t", "ROLLBACK"]
+    actual, expected = ([run_unordered(client, statement) for statement in statements] for client in clients)
+    assert actual == expected
+
+
 def test_merge_has_the_clauses_of_postgres_17(transaction):
     cursor = transaction.execute(f"""MERGE INTO t USING {UNIQUE_SOURCE} ON s.id = t.id AND s.id <> 2
         WHEN MATCHED THEN UPDATE SET name = label

@@ -123,16 +123,19 @@ def test_repeatable_read_repeats_the_rows_of_source_tables(tmp_path):
 
 @pytest.mark.parametrize("first_drops", [False, True])
 @pytest.mark.parametrize("second_drops", [False, True])
-def test_replacements_of_two_tables_of_a_view_do_not_conflict(cluster, connection, first_drops, second_drops):
+@pytest.mark.parametrize("grant_sql", ["", "GRANT SELECT ON total TO PUBLIC"])
+def test_replacements_of_two_tables_of_a_view_do_not_conflict(
+    cluster, connection, first_drops, second_drops, grant_sql
+):
     """dbt replaces models in this way, on several threads."""
 
     def format_replacement(name, drops_backup):
         removal = f"DROP TABLE {name}_backup CASCADE" if drops_backup else ""
         return f"ALTER TABLE {name} RENAME TO {name}_backup; CREATE TABLE {name} AS SELECT 0 AS n; {removal}"
 
-    cluster.execute("""DROP TABLE IF EXISTS a, b, a_backup, b_backup CASCADE;
+    cluster.execute(f"""DROP TABLE IF EXISTS a, b, a_backup, b_backup CASCADE;
         CREATE TABLE a AS SELECT 1 AS n; CREATE TABLE b AS SELECT 2 AS n;
-        CREATE VIEW total AS SELECT a.n + b.n FROM a, b; GRANT SELECT ON total TO PUBLIC""")
+        CREATE VIEW total AS SELECT a.n + b.n FROM a, b; {grant_sql}""")
     connection.execute(f"BEGIN; {format_replacement('a', first_drops)}")
     cluster.execute(format_replacement("b", second_drops))
     connection.execute("COMMIT")

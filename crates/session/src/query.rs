@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::LogicalPlan;
 use futures::FutureExt;
-use plimsoll_coordinator::{QueryHandle, QueryOutcome, Submission, limit_plan_width};
+use plimsoll_coordinator::{QueryHandle, QueryOutcome, SharingMode, Submission, limit_plan_width};
 use plimsoll_pgformat::{Parameter, get_postgres_type};
 use plimsoll_planner::{
     format_plan, freeze_query, get_planning_budget, get_result_schema, has_recursion, plan_local_query,
@@ -316,7 +316,11 @@ impl Execution<'_> {
             session_id: self.session.id,
             user_priority: self.session.get_settings().get_priority(),
             result: spec,
-            sharing: self.session.get_settings().get_sharing_mode(),
+            // The other members would see the group's estimates and figures, which depend on the rows that a view hides.
+            sharing: match self.resolver.reads_with_owner_rights.load(Ordering::Relaxed) {
+                true => SharingMode::Off,
+                false => self.session.get_settings().get_sharing_mode(),
+            },
         };
         let outcome = service.cluster.run_query(handle, replan, submission).await;
         outcome.map_err(|error| self.resolver.redact_error(error))

@@ -367,7 +367,7 @@ impl CatalogTransaction {
         let is_relevant = |step: &Arc<Step>| step.changes_relation(key, relation_id);
         let Some(last_index) = self.steps.iter().rposition(is_relevant) else { return Ok(()) };
         let mut catalog = self.add_temporary_relations(committed);
-        for step in &self.steps[..=last_index] {
+        for (index, step) in self.steps[..=last_index].iter().enumerate() {
             if is_relevant(step) {
                 let changes = step.validate_changes(&catalog)?;
                 let is_outdated = |change: &&Change| {
@@ -378,7 +378,8 @@ impl CatalogTransaction {
                     return Err(build_conflict_error(describe_conflict(change)));
                 }
             }
-            step.changes.iter().for_each(|change| catalog.apply_change(change.clone()));
+            let deletion = self.deletions.get(&index).map(PendingDeletion::build_change);
+            step.changes.iter().cloned().chain(deletion).for_each(|change| catalog.apply_change(change));
         }
         Ok(())
     }
