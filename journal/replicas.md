@@ -58,6 +58,7 @@ rolling restart. None of those caused a fill.
   second replicas of the buckets that it has owned meanwhile. They are only copied again.
 - A transfer waited 5 s for its missing sources, to make one file. That also delayed the handovers that plans wait for, again at each report. In the fuzzer, waits of
   over 4 s were logged about 1,300 times in four histories, and 4 times in three once a handover skipped that delay and ignored failing receivers.
+- Plans waited for any piece that only a silent worker had. With a commit every 2 s it mostly has one, so a pause stalled all queries for 10 s, against 2.5 s in c4c2470c.
 - Larger fills do not avoid relays. `Traffic` chooses by the cost of a frame, and prices a byte at 1 ns, although the 400 machines' links took 10. Relays send each
   byte twice, so **that constant is the next thing to try for a burst from an empty cache.**
 

@@ -54,6 +54,8 @@ impl HeldBuckets {
 pub struct Handover {
     pub source: ConnectionId,
     pub receiver: ConnectionId,
+    /// Whether the segment is as small as an append, so that a fill takes less time than a silent source's lease.
+    pub is_cheap_to_fill: bool,
 }
 
 /// Most holdings of a worker have the same one.
@@ -182,6 +184,8 @@ impl Directory {
             }
             let columns = runs.into_iter().map(|(column, runs)| (column, BucketSet::from_runs(runs)));
             let mut held = HeldBuckets { columns: columns.collect(), handovers: BTreeSet::new() };
+            let is_cheap_to_fill =
+                entry.disk_bytes <= super::MAX_APPEND_BYTES * ownership.owners.len() as u64;
             for HoldingEntry { extent, .. } in &entry.holdings {
                 let is_held = |column| {
                     held.columns.get(column).is_some_and(|buckets| buckets.contains_set(&extent.buckets))
@@ -191,9 +195,11 @@ impl Directory {
                         held.find_missing_buckets(&*extent.columns).compute_intersection(&extent.buckets);
                     let receivers =
                         ownership.owners.iter().filter(|(_, owner)| owner.buckets.intersects_set(&missing));
-                    held.handovers.extend(
-                        receivers.map(|(&receiver, _)| Handover { source: extent.connection, receiver }),
-                    );
+                    held.handovers.extend(receivers.map(|(&receiver, _)| Handover {
+                        source: extent.connection,
+                        receiver,
+                        is_cheap_to_fill,
+                    }));
                 }
             }
             (Arc::downgrade(ownership), Arc::new(held))

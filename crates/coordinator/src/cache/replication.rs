@@ -86,11 +86,13 @@ impl Replicator {
             handovers.iter().map(|handover| get_start_time(handover.source)).collect();
         self.handover_receivers = handovers.iter().map(|handover| handover.receiver).collect();
         let workers = LazyCell::new(|| scheduler.list_caching_workers());
-        let awaited = handovers.iter().filter(|Handover { source, receiver }| {
+        let awaited = handovers.iter().filter(|Handover { source, receiver, is_cheap_to_fill }| {
             let is_failing = |receiver: &Receiver| receiver.is_full || receiver.backoff > MAX_AWAITED_BACKOFF;
             let can_receive =
                 workers.contains_key(receiver) && !self.receivers.get(receiver).is_some_and(is_failing);
-            workers.get(source).is_some_and(|source| source.is_silent || can_receive)
+            workers
+                .get(source)
+                .is_some_and(|source| if source.is_silent { !is_cheap_to_fill } else { can_receive })
         });
         awaited.map(|handover| (handover.source, self.handover_start_times[&handover.source])).collect()
     }

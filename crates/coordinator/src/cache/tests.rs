@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use plimsoll_protocol::bucket_map::{BUCKET_COUNT, BucketMap, NodeId};
 use plimsoll_protocol::cache::piece::{
-    CacheCommand, CacheReport, ColumnId, Digest, Holding, HoldingId, Layout, MAX_SEGMENT_FILE_COUNT,
-    SegmentFile, SegmentManifest,
+    BucketSet, CacheCommand, CacheReport, ColumnId, Digest, Holding, HoldingId, Layout,
+    MAX_SEGMENT_FILE_COUNT, SegmentFile, SegmentManifest,
 };
 use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage};
 use rand::prelude::*;
@@ -241,6 +241,25 @@ fn pieces_that_two_workers_hold_in_part_are_handed_over() {
         report_fill(&mut directory, &build_segment([(id, 1)]), &ownership, 1 + id as u64, &[build_column(0)]);
     }
     assert!(directory.list_handovers(&ownership).is_empty());
+}
+
+#[test]
+fn only_a_small_segment_is_cheap_to_fill_instead_of_its_handover() {
+    for (disk_bytes, expected) in [(1 << 20, true), (2 << 20, false)] {
+        let (mut directory, mut map) = (Directory::default(), BucketMap::default());
+        (0..2).for_each(|id| directory.add_worker(ConnectionId(id)));
+        let holding = Holding {
+            id: HoldingId(0),
+            segment_id: build_segment([(0, 1)]).id,
+            columns: [build_column(0)].into(),
+            buckets: BucketSet::create_full(),
+            is_second_replica: false,
+            disk_bytes,
+        };
+        directory.handle_report(ConnectionId(0), CacheReport::Added(vec![holding]), Duration::ZERO);
+        let handovers = directory.list_handovers(&build_ownership(&mut map, 1..2));
+        assert!(handovers.iter().map(|handover| handover.is_cheap_to_fill).eq([expected]));
+    }
 }
 
 #[test]
