@@ -33,3 +33,4 @@ Letting fresh uploads wait for delayed ones was not built: it adds 15 s to each 
 | `test_timeline_is_live_and_its_reasons_stay_text` | It expected `0 of 2 finished`, but one worker can claim every split, and the other then finishes. Seen at a load average of 180 | It expects the counts of all three stages, and either count for that one |
 | `caches_the_build_rows_that_are_probed_together` | Under revocation, lanes' timing decides whether any case has a hit. Seen at 200 | If several lanes have none, one lane must. That had hits in the same 3 of 10 cases in four runs |
 | `test_the_members_of_an_interrupted_pass_share_again`, with the cache | Its group waited for a fill that the competing query starved, and started after 59.9 s, within a wait of 60 s. It failed once at a load of 200. c4c2470c takes 59.7 s too, so this may be what failed the refused submission | An earlier group causes the fill. Its assertions are the same, and it takes 3.5 s. No one else has checked this change |
+| Eleven tests of `test_sql_command.py` | `select.select` refuses descriptors from 1,024 on, and their pytest process had that many open from earlier files. Which files a process runs varies. Seen in one of three runs | Every test uses `poll`. The file that leaves the descriptors open was not found |

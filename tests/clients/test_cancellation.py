@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import select
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +14,7 @@ import pytest
 from pyarrow import flight
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.process import wait_until
+from harness.process import wait_for_readable, wait_until
 from harness.session import ENDLESS_QUERY, raises_sqlstate, run_in_background, watch_query_ids
 from harness.wire import SYNC, RawSession, build_flight_descriptor, build_message, build_parse
 
@@ -178,7 +177,7 @@ def test_cancellation_between_statements_stops_their_request(cluster, connection
         assert not session.exchange_messages(build_message(b"Q", sql))
         request = build_message(b"D", b"Pwide\0") * 300 + build_parse(b"CREATE VIEW late AS SELECT 1")
         session.socket.sendall(request + build_message(b"B", bytes(8)) + build_message(b"E", bytes(5)) + SYNC)
-        assert select.select([session.socket], [], [], 30)[0]
+        assert wait_for_readable([session.socket], 30)
         connection.execute(f"SELECT pg_cancel_backend({pid})")
         assert session.exchange_messages(b"") == ["57014"]
 
@@ -252,7 +251,7 @@ def test_shutdown_lets_clients_complete_their_accepted_queries(data, tmp_path):
             future = executor.submit(fetch_through_flight)
             wait_until(lambda: idle.execute("TABLE system.queries").rowcount == 2, "the query is accepted")
             stopping.popen.terminate()
-            assert select.select([idle], [], [], 30)[0]
+            assert wait_for_readable([idle], 30)
             worker.resume()
             assert future.result(30) == [{"total": 3}]
             with pytest.raises(flight.FlightUnavailableError):

@@ -2,7 +2,6 @@
 
 import contextlib
 import random
-import select
 import socket
 import struct
 from decimal import Decimal
@@ -10,6 +9,7 @@ from decimal import Decimal
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_for_readable
 from harness.session import raises_sqlstate
 from harness.wire import STARTUP, SYNC, RawSession, build_message, build_parse, list_sqlstates
 
@@ -140,7 +140,7 @@ def test_login_during_a_shutdown_is_told_to_try_another_host(tmp_path):
             client.sendall(STARTUP[:-1])
             with cluster.connect() as idle_connection:
                 coordinator.popen.terminate()
-                assert select.select([idle_connection], [], [], 30)[0]
+                assert wait_for_readable([idle_connection], 30)
             client.sendall(STARTUP[-1:])
             assert b"C57P03\0" in client.makefile("rb").read()
 

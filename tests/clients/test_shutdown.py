@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import select
 import socket
 import subprocess
 import time
@@ -18,7 +17,7 @@ import pytest
 import trustme
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.process import run_command, wait_until
+from harness.process import run_command, wait_for_readable, wait_until
 from harness.programs import require_program
 from harness.proxy import HoldingProxy, Proxy
 from harness.session import ENDLESS_QUERY, raises_sqlstate, run_in_background
@@ -221,7 +220,7 @@ def test_idle_session_is_closed_and_the_coordinator_exits(cluster):
     with closing(cluster.connect()) as connection:
         connection.execute("SELECT 1")
         cluster.coordinators[0].popen.terminate()
-        assert select.select([connection], [], [], 60)[0]
+        assert wait_for_readable([connection], 60)
         assert count_rows_after_exit(cluster) == 0
 
 
@@ -251,7 +250,7 @@ def test_flushed_insert_can_commit_during_a_shutdown(cluster):
         assert any(tag == b"C" for tag, _ in session.read_replies())
         idle_connection.execute("SELECT 1")
         cluster.coordinators[0].popen.terminate()
-        assert select.select([idle_connection], [], [], 60)[0]
+        assert wait_for_readable([idle_connection], 60)
         assert not session.exchange_messages(SYNC)
     assert count_rows_after_exit(cluster) == 1
 

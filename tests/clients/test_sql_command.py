@@ -4,7 +4,6 @@ import json
 import os
 import pty
 import re
-import select
 import signal
 import socket
 import socketserver
@@ -21,7 +20,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.process import find_free_port, get_binary_path, run_plimsoll, wait_until
+from harness.process import find_free_port, get_binary_path, run_plimsoll, wait_for_readable, wait_until
 from harness.workload import ENDLESS_SQL
 
 VALUES_SQL = """
@@ -201,7 +200,7 @@ def test_types_are_those_of_the_rows_if_the_relation_is_replaced(
     class Handler(socketserver.BaseRequestHandler):
         def handle(self):
             with socket.create_connection(("127.0.0.1", freight_cluster.port)) as server:
-                while content := (source := select.select([self.request, server], [], [])[0][0]).recv(65_536):
+                while content := (source := wait_for_readable([self.request, server], None)[0]).recv(65_536):
                     if source is self.request and content.startswith(b"Q") and view.encode() in content:
                         freight_cluster.execute(
                             f"CREATE OR REPLACE VIEW {view} AS SELECT 1.75::numeric(10, 2) AS rate"
@@ -252,7 +251,7 @@ def open_shell(port, home_directory):
         screen = bytearray()
 
         def is_displayed():
-            while select.select([terminal], [], [], 0)[0]:
+            while wait_for_readable([terminal], 0):
                 screen.extend(os.read(terminal, 65_536))
             return re.search(pattern, screen.decode(errors="replace"), re.DOTALL)
 

@@ -2,7 +2,6 @@
 
 import os
 import resource
-import select
 import time
 from contextlib import ExitStack, closing
 
@@ -13,7 +12,7 @@ import pytest
 from pyarrow import flight
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.process import read_cpu_seconds, read_peak_rss_bytes, wait_until
+from harness.process import read_cpu_seconds, read_peak_rss_bytes, wait_for_readable, wait_until
 from harness.session import raises_sqlstate, run_in_background
 from harness.wire import SYNC, RawSession, build_flight_descriptor, build_message, build_parse
 
@@ -123,7 +122,7 @@ def test_descriptions_do_not_block_others_and_stop_on_disconnection(cluster):
         wait_until_planning(cluster)
         for sql in [b"SELECT 1\0", b"SELECT sum(c1) FROM wide\0"]:
             assert other_session.exchange_messages(build_message(b"Q", sql)) == []
-        assert select.select([session.socket for session in sessions], [], [], 0)[0] == []
+        assert wait_for_readable([session.socket for session in sessions], 0) == []
     check_planning_stops(cluster)
 
 
