@@ -7,7 +7,8 @@ Figures from one machine are single runs in the `edit` profile at load averages 
 
 ## 56. The main job
 
-[Where the time goes](where-the-time-goes.md) has the figures on 400 machines. **The closed loop's p95 of 10 s is missed.**
+[Where the time goes](where-the-time-goes.md) has the figures on 400 machines. **The closed loop's p95 is 26 s with one coordinator and 42 s with three, and must be 10.**
+A warm burst takes 8.4 to 9.9 s (must 8), an empty cache 78 (40), and a cold query 20 (10): all missed. A lone warm query meets its 2 s. `depot_day` takes up to 4.2 s in the loop (1).
 Not run: commits, faults, 1,000 workers, large machines and power loss. Not started: short queries, the cost of planning, and moving the sampler into `bench.deployment`.
 
 ## 53. Slow and lost workers
@@ -22,7 +23,7 @@ Built and on by default: [replicas](replicas.md), [claimed ranges](claimed-range
 | One of 16 workers at 0.3 | 1.3 | 1.13 and 1.19, before claims became larger |
 | A kill; a pause, at 80% | 1.3 | 1.25; **1.36, missed** |
 | No fault, over streaming | 1.1 | About 0.9, within the noise |
-| Machines under 20% idle | | **Missed**, on 400 |
+| Machines under 20% idle | | 8% until the join's 90%, in the one burst examined on 400; 28% to 46% over whole bursts |
 
 Missing: a segment that has lost a file is not extended; a task commits only at its end; a paused worker delays a start; a fault in the input step restarts the query; hot rows are a loop of their own.
 A query that the kernel kills workers for is handled worse than in 0.6.0 (`kills_a_worker`). About one in 850 of the simulation's seeds with steps fails `check_restarts`; a tester judged three such failures false, and CI's 300 seeds pass.
@@ -43,16 +44,28 @@ or about 9 and 15 times the prototype's (must be 4). Small ranges had more than 
 | 59 | [Iceberg and Delta writes, and partitioned directories](lake-writes.md) | Single-file exports on workers; items 4 to 6; benchmarks of Iceberg |
 | 60 | The README is under 700 words | `docs/` is longer than before; the structure; the web page; the final checks |
 
+## Runs of CI
+
+| Commit | Minutes | Result |
+|---|---|---|
+| e85fddec | 24 | A race in one test |
+| 93e9de45 | 22 | Two tests that changes had broken, and the worker's size |
+| 667e2d89 | | Ended early, for the worker's size |
+| 6645027d | 21 | Eleven tests that used `select` |
+| 504e3ecf | | Ended after two minutes, to add that fix |
+
+All had caches, and the complete ones shared the machine with compilers. The submission's note has the later runs.
+
 ## Testers and changed tests
 
 Five testers had 15 to 35 minutes each. They found one wrong answer, four holes in the privileges of lake writes and several regressions, which are fixed or are known issues.
-**No tester saw** their fixes, the larger claims or the overlapping passes.
+**No tester saw** their fixes, the linker's new option, the larger claims or the overlapping passes.
 
 The verdicts on changed tests are in `changed-tests-{replicas,steps,rows,ci}.md`. Still weaker than in 0.6.0: the 60 s promise accepts a fill's start; a caching worker is left out only below 0.125 of the median speed, not 0.3;
 the simulation of 16 losses allows 20 s more for each restart after the eighth, which nobody else has checked; nine timing-dependent expected failures are not strict; and the join cache's test under revocation.
 
 ## For the next submission
 
-1. The main job: see what the last run on 400 machines left. Then the shared pass on the worker, which also lets several coordinators share.
+1. The shared pass on the worker, which ends restarts for merges and lets several coordinators share. Then [the rest of the last run's findings](steps-on-400-machines.md).
 2. The fills (issue 55), which take most of a burst from an empty cache.
 3. Short queries.

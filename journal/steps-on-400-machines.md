@@ -26,3 +26,21 @@ The run held 401 machines for 17 minutes, which cost 114 core-hours.
 ## The next question
 
 Do fewer claims and overlapping passes fill the idle time? Only separate machines have the round trips and the coordinator's limit on messages.
+
+## The answer, at dff0e6ef
+
+**They fill half of it.** Bursts fell from 13 to 21 s to under 10, but the loop's p95 only from 33 to 26 s. The machines were others, on which a cold query took as long.
+The two changes were measured together, apart from a lone query, which only the claims affect: its tasks' input wait fell from 462 to 114 s in total, and its time from 2.3 to 1.8 s.
+
+What stands in the way:
+
+| Finding | Evidence |
+|---|---|
+| **Too much work for each query** | In the loop, a cached query takes 60 CPU s, and 84 of 160 ran alone. Each worker read 7.5 GB in 76 s. The shared pass on the worker is the remedy |
+| Overlapping passes spill | The loop spilled 151 GB, against 1 GB before |
+| Merging restarts passes | The slowest `route_day` lost 5.3 s in three attempts, and waited 7 s before them |
+| Merges and delivery are slow under load | 3.4 s from the last task to the saved result in that query. Verification and delivery take 2.6 s on average; the clients share the coordinator's machine |
+| **Overlap costs others** | In the loop, `depot_day`'s p50 rose from 1.0 to 2.1 s and `route_day`'s from 12.9 to 16.4, while heavy queries rose from 1.6 to 2.2 a second |
+| Three coordinators share less | A loop of 40 s had a p95 of 42.5 s, of 8 runs, with the machines only 22% idle |
+
+The run cost 94 core-hours.
